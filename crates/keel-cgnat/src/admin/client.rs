@@ -17,10 +17,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Census, Location, Measure, Request, Response, ShardCounts, Weight};
 use crate::block_log::{
-    Count, Excerpt, Located, Present, Search, Subject, Tally, folder_name, medians, read_calendar,
+    Count, Excerpt, Located, NO_LOG, Present, Search, Subject, Tally, folder_name, medians, read_calendar,
 };
 use crate::config::Config;
-use crate::node::NO_LOG;
 use crate::output::say;
 use crate::plan;
 

@@ -717,3 +717,42 @@ async fn a_node_with_no_hour_left_still_lists_the_other_disks() {
     cluster.scrub(&[0]).await;
     assert_eq!(seen(&cluster), 0);
 }
+
+impl Cluster {
+    /// Of the last node's folder, by the others.
+    async fn salvage(&self) -> Result<usize> {
+        let (last, credentials) = (self.nodes.len() - 1, &credentials());
+        let (files, nodes) = (&self.nodes[last].disk.files, &self.members[..last]);
+        Salvage { files, counts_idle: false, nodes, credentials }.run().await
+    }
+}
+
+/// No node has a mark of it, so only the disk itself can tell.
+#[tokio::test]
+async fn an_ended_log_that_an_earlier_release_wrote_is_salvaged_into_two_zones() {
+    let cluster = Cluster::new("salvaged", "aaba").await;
+    let write = |node: usize, numbers: RangeInclusive<u64>| {
+        cluster.nodes[node].disk.files.append(&Vec::from_iter(numbers.map(event))).unwrap()
+    };
+    write(3, 1..=300);
+    // Old disks, of one zone.
+    [0, 1].into_iter().for_each(|node| write(node, 1..=100));
+    assert_eq!(cluster.salvage().await.unwrap(), 200);
+    let zone_a = BTreeSet::from_iter([cluster.lines(0), cluster.lines(1)].concat());
+    assert_eq!([Vec::from_iter(zone_a), cluster.lines(2)], [cluster.lines(3), cluster.lines(3)]);
+    let before = [0, 1, 2].map(|node| cluster.lines(node));
+    assert_eq!(cluster.salvage().await.unwrap(), 0);
+    assert_eq!([0, 1, 2].map(|node| cluster.lines(node)), before);
+}
+
+#[tokio::test]
+async fn a_folder_is_not_salvaged_unless_it_and_two_disks_can_be_read() {
+    let cluster = Cluster::new("unsalvaged", "...").await;
+    let refusal = async || format!("{:#}", cluster.salvage().await.unwrap_err());
+    assert!(refusal().await.contains("no file of the log"));
+    cluster.nodes.iter().for_each(|node| node.disk.files.append(&[event(1)]).unwrap());
+    cluster.nodes[0].faults.is_unreadable.store(true, Ordering::Relaxed);
+    assert!(refusal().await.contains("no two disks work"));
+    std::os::unix::fs::symlink("nowhere", cluster.folder(2).join("2020-01-01T00")).unwrap();
+    assert!(refusal().await.contains("cannot read its hour 2020-01-01T00"));
+}

@@ -118,6 +118,10 @@ impl Listing {
         self.keeps_from <= hour || idle.zip(self.keep_days).is_some_and(is_young)
     }
 
+    pub fn has(&self, file: FileId) -> bool {
+        self.hours.get(&file.hour).is_some_and(|it| it.lengths.contains_key(&file.shard))
+    }
+
     pub fn bytes_of(&self, hour: u64) -> u64 {
         self.hours.get(&hour).map_or(0, |it| it.lengths.values().sum())
     }

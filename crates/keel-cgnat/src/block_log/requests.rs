@@ -2,18 +2,28 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use keel_cluster::Registration;
 use keel_functions::{Checkpoint, LogEntry};
 use keel_node::admin::{Connection, Credentials};
 use keel_node::function::FunctionRequest;
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::inventory::{Query, Reply};
 
 /// For another node to write and sync.
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
+/// For a listing of every file, which may not be in the cache.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(60);
+/// What a node without `log.directory` answers.
+pub(crate) const NO_LOG: &str = "it keeps no log";
+
+/// The node has answered, but its disk has failed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct DiskError(String);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -44,4 +54,26 @@ pub(super) async fn connect(peer: &Registration, credentials: &Credentials) -> R
     // The first has to be short.
     connection.ask_function(&Request::Store(Vec::new())).await?;
     Ok(connection)
+}
+
+/// On a connection of its own. If every node's scrub kept one open, they would leave none for the operator's commands.
+pub(super) async fn ask<Q: FunctionRequest>(
+    peer: &Registration,
+    credentials: &Credentials,
+    request: &Q,
+) -> Result<Q::Response> {
+    let mut connection = timeout(PATIENCE, connect(peer, credentials)).await.context("no answer")??;
+    Ok(timeout(ANSWER_PATIENCE, connection.ask_function(request)).await.context("no answer")??)
+}
+
+impl Query {
+    pub(super) async fn ask(self, peer: &Registration, credentials: &Credentials) -> Result<Reply> {
+        let exchange = async {
+            match ask(peer, credentials, &Request::Scrub(self)).await? {
+                Response::Scrub(reply) => Ok(reply.map_err(DiskError)?),
+                _ => bail!("its answer makes no sense"),
+            }
+        };
+        exchange.await.with_context(|| peer.name.clone())
+    }
 }

@@ -1,6 +1,6 @@
 //! Whether some disks have every event between them, by the events' numbers.
 //!
-//! The scrub copies only what its own disk has, so it cannot miss what none has. `keel forget` must, before it lets a disk go.
+//! The scrub copies only what its own disk has, so it cannot miss what none has. `keel forget` must, to tell of a loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
@@ -291,14 +291,6 @@ mod tests {
         let missing =
             |has| tally_seen_at(checkpoint(0).time_ms, &[has], Some(|_| false), 0, &[mark(20)]).missing();
         assert_eq!([missing(|it| it > 290), missing(|_| false)], [290, 20]);
-    }
-
-    /// No node has a mark of it.
-    #[test]
-    #[should_panic = "nothing is missed"]
-    fn open_bug_an_ended_log_that_an_earlier_release_wrote_is_missed() {
-        let tally = tally(&[|_| false], None, 0);
-        assert!(tally.missing() > 0 || !tally.lost_hours().is_empty(), "nothing is missed");
     }
 
     /// They were taken from the forgotten node too, after its disk was last listed.

@@ -31,7 +31,8 @@ use tokio::time::timeout;
 use self::log_host::LogHost;
 use crate::admin::{Census, Location, Request, Response, Search, ShardCounts};
 use crate::block_log::{
-    self, Count, Courier, Files, Host, KeepFlows, LocalDisk, Located, Marks, Reports, Troubles, check_times,
+    self, Count, Courier, Files, Host, KeepFlows, LocalDisk, Located, Marks, NO_LOG, Reports, Troubles,
+    check_times,
 };
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -39,7 +40,6 @@ use crate::steering::Announcer;
 
 /// With a stuck worker, questions about the calendar would otherwise take up the node's connections.
 const CALENDAR_PATIENCE: Duration = Duration::from_secs(2);
-pub(crate) const NO_LOG: &str = "it keeps no log";
 
 struct Services<L> {
     host: LogHost<L>,

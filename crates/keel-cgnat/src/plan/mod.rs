@@ -8,6 +8,7 @@ mod requirements;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +24,7 @@ pub use self::bgp::Bgp;
 pub use self::filter::Filter;
 pub(crate) use self::filter::read;
 pub(crate) use self::requirements::lacks_of;
+use crate::block_log::{Files, Salvage};
 
 const POOL: &str = "nat.pool";
 const TAKES_REALMS: &str = "wire.inside.realms";
@@ -214,6 +216,20 @@ impl function::Plan for NodePlan {
         forgotten: String,
     ) -> Pin<Box<dyn Future<Output = Result<()>>>> {
         Box::pin(async move { crate::admin::Client(client).check_log(&forgotten).await })
+    }
+
+    fn salvage_files(
+        &self,
+        client: keel_node::admin::Client,
+        folder: PathBuf,
+    ) -> Pin<Box<dyn Future<Output = Result<usize>>>> {
+        let (files, counts_idle) = (Files::at(folder, self.plan.clone()), self.log.keep_days.is_some());
+        Box::pin(async move {
+            let nodes = Vec::from_iter(client.members().iter().filter(|node| !node.gone).cloned());
+            Salvage { files: &files, counts_idle, nodes: &nodes, credentials: client.credentials() }
+                .run()
+                .await
+        })
     }
 
     fn addresses_of(&self, shard: ShardId) -> Vec<String> {

@@ -297,7 +297,18 @@ fn forget_misses_an_ended_log_whose_other_copy_was_lost_after_the_node_stopped()
         let said = format!("{:?}", lab.keel(&["forget", "n2", "--yes"]));
         ensure!(said.contains("files of 1 hours, from 2027-01-08T11 on, have gone"), "{said}");
         Ok(())
-    })
+    })?;
+    let folder = lab.cluster().site().path("blocks/n2");
+    let said = lab.keel(&["forget", "n2", "--yes", "--folder", &folder.to_string_lossy()])?;
+    ensure!(said.contains("have been copied") && said.contains("can be taken away"), "{said}");
+    let [first, second, own] = [0, 1, 2].map(|node| -> Result<_> {
+        Ok(BTreeSet::from_iter(
+            fs::read_to_string(hour(node).join("shard-0.jsonl"))?.lines().map(str::to_owned),
+        ))
+    });
+    let own = own?;
+    ensure!(first? == own && second? == own, "the other disks differ from it");
+    Ok(())
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `keel forget`: the operator's word that a node will not be back (rule 11).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -29,6 +30,10 @@ pub struct Forget {
     /// Either way, run this again before you stop another node.
     #[arg(long, default_value_t = 600, value_name = "SECONDS")]
     wait: u64,
+    /// The node's folder in its `log.directory`. Every line there is compared with the other disks, which are given what they
+    /// lack. Keep the node's disk until this has succeeded.
+    #[arg(long, value_name = "PATH")]
+    folder: Option<PathBuf>,
     #[command(flatten)]
     consent: Consent,
 }
@@ -59,12 +64,17 @@ impl Forget {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let name = &self.node;
+        self.folder.iter().try_for_each(|folder| self.check_folder(folder))?;
         let (node, risks, summary, plan) = block_on(async {
             let Assessment { client, node, risks, summary } = self.assess(config).await?;
             // With no node running, the file is the best guide to the pool.
             let plan = client.plan(config).await.unwrap_or_else(|_| config.plan.clone());
             Ok((node, risks, summary, plan))
         })?;
+        ensure!(
+            self.folder.is_none() || plan.keeps_files(),
+            "--folder is of no use, since the cluster keeps no log"
+        );
         say!("{}", describe(name, &risks, &*plan, config.cluster.shards.into()).trim_end());
         let follows_another =
             |summary: &Summary| !node.gone && warns_of(summary, FunctionStatus::FILES_OF_FORGOTTEN);
@@ -101,7 +111,16 @@ impl Forget {
             ensure!(done, "{name} has just started again, and was not forgotten");
             client.record_command().await;
             say!("{name} is forgotten. If it is started again, it joins with no state.");
-            if plan.keeps_files() && self.wait > 0 {
+            if let Some(folder) = &self.folder {
+                self.see_copied(&etcd, &client, node.member).await?;
+                let salvage = plan.salvage_files(Client::find(config).await?, folder.clone());
+                let folder = folder.display();
+                let rescued = salvage.await.with_context(|| format!("{folder} is not safe to take away"))?;
+                if rescued > 0 {
+                    say!("{rescued} lines of the log were only in {folder}, and have been copied.");
+                }
+                say!("What {folder} has of the log is on two other disks, so it can be taken away.");
+            } else if plan.keeps_files() && self.wait > 0 {
                 ensure!(
                     !follows_another(&summary),
                     "{name} may have the last copy of some of the log; start it again until `keel forget` succeeds for \
@@ -120,10 +139,24 @@ impl Forget {
                         "the other disks may lack some of the log, so keep the folder of {name} as an archive"
                     )
                 })?;
-                say!("What {name} had of the log is on two other disks.");
+                say!(
+                    "The other nodes have two copies of all of the log that they know of, so you may stop the next. The disk \
+                     of {name} may have more: keep it until `keel forget {name} --folder PATH` has compared it."
+                );
             }
             Ok(())
         })
+    }
+
+    /// Its lines may be copied, so it should not be some other log's.
+    fn check_folder(&self, folder: &Path) -> Result<()> {
+        let (name, shown) = (&self.node, folder.display());
+        let real = folder.canonicalize().with_context(|| format!("cannot read --folder {shown}"))?;
+        ensure!(
+            real.is_dir() && (folder.ends_with(name) || real.ends_with(name)),
+            "--folder {shown} is not that of {name}, which is named {name} and lies in its `log.directory`"
+        );
+        Ok(())
     }
 
     /// Waits until the files of every forgotten node have been copied. Returns the names of those that went together with this

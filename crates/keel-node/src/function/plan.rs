@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -132,6 +133,16 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
     /// Fails if something of those files is on none of the nodes that are left. `forget` asks once they have been copied.
     fn check_files(&self, _client: Client, _forgotten: String) -> Pin<Box<dyn Future<Output = Result<()>>>> {
         Box::pin(async { Ok(()) })
+    }
+
+    /// Succeeds once all that a forgotten node's `folder` has of those files is on two of the nodes that are left. Returns how many
+    /// lines were on none.
+    fn salvage_files(
+        &self,
+        _client: Client,
+        _folder: PathBuf,
+    ) -> Pin<Box<dyn Future<Output = Result<usize>>>> {
+        Box::pin(async { Ok(0) })
     }
 
     /// The addresses by which an operator would know a shard, for `forget`.

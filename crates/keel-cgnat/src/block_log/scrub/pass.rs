@@ -2,27 +2,17 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashSet};
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use keel_cluster::Registration;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use super::ledger::Proof;
 use crate::block_log::files::oldest_hour;
 use crate::block_log::inventory::{FileId, Hour, Listing, Page, Query, Reply, digest};
-use crate::block_log::requests::{PATIENCE, Request, Response, connect};
+use crate::block_log::requests::DiskError;
 use crate::block_log::{Contacts, Files, LocalDisk, line};
 use crate::config::Credentials;
-
-/// For a listing of every file, which may not be in the cache.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(60);
-
-/// The node has answered, but its disk has failed.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct DiskError(String);
 
 /// A node whose disk can be the second for this one's lines.
 struct Peer<'a> {
@@ -58,7 +48,7 @@ impl<'a> Pass<'a> {
         nodes.retain(|node| contacts.are_apart(&contacts.me, node));
         let list = |(rank, &node): (usize, &&Registration)| {
             let (node, credentials) = (node.clone(), credentials.clone());
-            async move { (rank, ask(&node, &credentials, Query::Listing).await) }
+            async move { (rank, Query::Listing.ask(&node, &credentials).await) }
         };
         let mut replies = nodes.iter().enumerate().map(list).collect::<JoinSet<_>>().join_all().await;
         replies.sort_by_key(|(rank, _)| *rank);
@@ -227,7 +217,7 @@ impl<'a> Pass<'a> {
         let Some(listed) = peer.listing.hours.get(&file.hour) else { return Ok(()) };
         let mut from = listed.lengths.contains_key(&file.shard).then_some(0);
         while let Some(byte) = from.take().filter(|_| !short.is_empty()) {
-            match ask(peer.node, self.credentials, Query::Digests(file, byte)).await {
+            match Query::Digests(file, byte).ask(peer.node, self.credentials).await {
                 Ok(Reply::Digests { digests, next, stamp }) => {
                     let is_witness = digests.iter().filter(|it| short.remove(it)).count() > 0;
                     proof.take_if(|_| is_witness && stamp != listed.stamp);
@@ -264,7 +254,7 @@ impl<'a> Pass<'a> {
             let age = self.files.idle_for(file.hour);
             while !lines.is_empty()
                 && let Err(error) =
-                    ask(targets[target].node, self.credentials, Query::Append(file, lines.clone(), age)).await
+                    Query::Append(file, lines.clone(), age).ask(targets[target].node, self.credentials).await
             {
                 target += 1;
                 if target == targets.len() {
@@ -275,19 +265,4 @@ impl<'a> Pass<'a> {
         }
         Ok(())
     }
-}
-
-/// On a connection of its own. If every node's scrub kept one open, they would leave none for the operator's commands.
-async fn ask(peer: &Registration, credentials: &Credentials, query: Query) -> Result<Reply> {
-    let exchange = async {
-        let mut connection = timeout(PATIENCE, connect(peer, credentials)).await.context("no answer")??;
-        match timeout(ANSWER_PATIENCE, connection.ask_function(&Request::Scrub(query)))
-            .await
-            .context("no answer")??
-        {
-            Response::Scrub(reply) => Ok(reply.map_err(DiskError)?),
-            _ => bail!("its answer makes no sense"),
-        }
-    };
-    exchange.await.with_context(|| peer.name.clone())
 }

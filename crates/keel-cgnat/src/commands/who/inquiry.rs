@@ -13,8 +13,7 @@ use super::finding::Finding;
 use super::question::Question;
 use super::source::NO_SUCH_PORT;
 use crate::admin::{Client, Location, Request, Summary};
-use crate::block_log::{Answer, CHECKPOINT_EVERY, Excerpt, Located, Search, Subject, Survey};
-use crate::node::NO_LOG;
+use crate::block_log::{Answer, CHECKPOINT_EVERY, Excerpt, Located, NO_LOG, Search, Subject, Survey};
 use crate::process::calendar_ms;
 
 /// How long to wait for the log to reach a time that is only just past, or nearly here.
