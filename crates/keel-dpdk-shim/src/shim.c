@@ -14,8 +14,17 @@
 #include <rte_mbuf.h>
 #include <rte_mbuf_dyn.h>
 #include <rte_memzone.h>
+#include <rte_version.h>
+
+#if RTE_VERSION < RTE_VERSION_NUM(23, 11, 0, 0)
+#define rte_eth_bond_member_add rte_eth_bond_slave_add
+#define rte_eth_bond_members_get rte_eth_bond_slaves_get
+#define rte_eth_bond_active_members_get rte_eth_bond_active_slaves_get
+#endif
 
 #define BURST 128
+// Intel's drivers give the card only so many new buffers in one call. To read more at a time would empty its ring.
+#define REFILL 32
 // How often a bond asks its members for their links. BFD must not notice first, and some cards ask their firmware.
 #define LINK_POLL_MS 5
 // The polls run on a thread of DPDK's, and a driver may fail if one comes while its card is still being set up.
@@ -51,6 +60,7 @@ struct rule {
     uint32_t destination;
     uint8_t ipv6_destination[16];
     uint16_t vlan, ether_type, udp_port, queue;
+    bool is_udp;
 };
 
 struct frame {
@@ -188,7 +198,7 @@ static const char *describe(const char *name, struct abilities *abilities) {
         .queues = RTE_MIN(info.max_rx_queues, info.max_tx_queues),
         .most_slots = info.rx_desc_lim.nb_max,
         .largest_mtu = RTE_MIN((uint32_t)info.max_mtu, info.max_rx_pktlen - RTE_ETHER_HDR_LEN - RTE_ETHER_CRC_LEN),
-        .hashes = (info.flow_type_rss_offloads & (RTE_ETH_RSS_IP | RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP)) && info.reta_size,
+        .hashes = info.flow_type_rss_offloads & (RTE_ETH_RSS_IP | RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP),
         .verifies_checksums = (info.rx_offload_capa & checksums) == checksums,
     };
     return NULL;
@@ -207,7 +217,7 @@ static const char *make_bond(const char *name, bool speaks_lacp, const uint16_t 
         // such promise when it joined, and still heeds its interrupts.
         uint32_t *flags = (uint32_t *)info.dev_flags, promise = *flags & RTE_ETH_DEV_INTR_LSC;
         *flags &= ~promise;
-        if (rte_eth_bond_slave_add(bond, members[at]) < 0) return "its driver has refused a member";
+        if (rte_eth_bond_member_add(bond, members[at]) < 0) return "its driver has refused a member";
         *flags |= promise;
     }
     return NULL;
@@ -229,6 +239,12 @@ static const char *open_port(uint16_t port, struct setup *setup) {
     TRY("asking its driver", rte_eth_dev_info_get(port, &info));
     struct rte_eth_conf conf = {.rxmode.mtu = setup->mtu};
     if (setup->verifies_checksums) conf.rxmode.offloads = info.rx_offload_capa & RTE_ETH_RX_OFFLOAD_CHECKSUM;
+    // Some drivers size their RSS table only once they are configured. Without a table, no queue could be left out.
+    if (setup->hashed_queues && !info.reta_size) {
+        TRY("configuring it", rte_eth_dev_configure(port, setup->queues, setup->queues, &conf));
+        TRY("asking its driver", rte_eth_dev_info_get(port, &info));
+        if (!info.reta_size) setup->hashed_queues = 0;
+    }
     if (setup->hashed_queues) {
         conf.rxmode.mq_mode = RTE_ETH_MQ_RX_RSS;
         conf.rx_adv_conf.rss_conf.rss_hf = info.flow_type_rss_offloads & (RTE_ETH_RSS_IP | RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP);
@@ -281,6 +297,7 @@ static const char *steer(uint16_t port, const struct rule *rule) {
     if (rule->destination) *++last = (struct rte_flow_item){RTE_FLOW_ITEM_TYPE_IPV4, &ip, NULL, &ip_mask};
     if (is_ipv6) *++last = (struct rte_flow_item){RTE_FLOW_ITEM_TYPE_IPV6, &ipv6, NULL, &ipv6_mask};
     if (rule->udp_port) *++last = (struct rte_flow_item){RTE_FLOW_ITEM_TYPE_UDP, &udp, NULL, &udp_mask};
+    else if (rule->is_udp) *++last = (struct rte_flow_item){.type = RTE_FLOW_ITEM_TYPE_UDP};
     struct rte_flow_action_queue queue = {rule->queue};
     struct rte_flow_action actions[2] = {{RTE_FLOW_ACTION_TYPE_QUEUE, &queue}};
     struct rte_flow_error error = {0};
@@ -302,8 +319,8 @@ static bool is_verified(const struct rte_mbuf *mbuf) {
 
 static void empty_idle_members(uint16_t bond, uint16_t queue, size_t slots) {
     uint16_t members[RTE_MAX_ETHPORTS], read[RTE_MAX_ETHPORTS];
-    int count = rte_eth_bond_slaves_get(bond, members, RTE_DIM(members));
-    int read_count = rte_eth_bond_active_slaves_get(bond, read, RTE_DIM(read));
+    int count = rte_eth_bond_members_get(bond, members, RTE_DIM(members));
+    int read_count = rte_eth_bond_active_members_get(bond, read, RTE_DIM(read));
     if (rte_eth_bond_mode_get(bond) == BONDING_MODE_ACTIVE_BACKUP) {
         read[0] = rte_eth_bond_primary_get(bond);
         read_count = 1;
@@ -311,9 +328,9 @@ static void empty_idle_members(uint16_t bond, uint16_t queue, size_t slots) {
     for (int member = 0; member < count; member++) {
         bool is_idle = true;
         for (int at = 0; at < read_count; at++) is_idle &= read[at] != members[member];
-        struct rte_mbuf *mbufs[BURST];
+        struct rte_mbuf *mbufs[REFILL];
         for (size_t taken = 0, more = is_idle; more > 0 && taken < slots; taken += more) {
-            more = rte_eth_rx_burst(members[member], queue, mbufs, BURST);
+            more = rte_eth_rx_burst(members[member], queue, mbufs, REFILL);
             rte_pktmbuf_free_bulk(mbufs, more);
         }
     }
@@ -322,8 +339,7 @@ static void empty_idle_members(uint16_t bond, uint16_t queue, size_t slots) {
 static size_t receive(uint16_t port, uint16_t queue, const struct rte_mempool *mempool, struct frame *frames, size_t most) {
     struct rte_mbuf *mbufs[BURST];
     size_t count = 0, more, room = RTE_MIN(most, (size_t)BURST);
-    // Some drivers return only 32 at a time.
-    do count += more = rte_eth_rx_burst(port, queue, mbufs + count, room - count);
+    do count += more = rte_eth_rx_burst(port, queue, mbufs + count, RTE_MIN(room - count, (size_t)REFILL));
     while (more > 0 && count < room);
     for (size_t at = 0; at < count; at++) {
         struct rte_mbuf *mbuf = mbufs[at];

@@ -40,6 +40,12 @@ impl Device {
         self.arguments.iter().rev().find_map(|argument| argument.strip_prefix(key)?.strip_prefix('='))
     }
 
+    /// The same device with this argument, unless it has been given another value.
+    pub(crate) fn with_default(mut self, key: &str, value: u16) -> Self {
+        self.arguments.extend(self.argument(key).is_none().then(|| format!("{key}={value}")));
+        self
+    }
+
     /// The same device, with rings of so many slots if its driver takes that only from an argument.
     pub fn with_slots(mut self, slots: usize) -> Self {
         let argument = match () {

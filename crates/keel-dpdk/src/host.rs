@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use crate::{Device, Environment};
@@ -10,6 +11,19 @@ const HUGE_PAGE: usize = 2 << 20;
 /// With these, DPDK shares a card with the kernel, and must not take it away.
 const SHARING_DRIVERS: [&str; 2] = ["mlx5_core", "mlx4_core"];
 const MELLANOX: &str = "0x15b3";
+const INTEL: &str = "0x8086";
+/// The devices of the driver `ice`, which takes no rules and has no RSS without its firmware.
+const ICE: [RangeInclusive<u16>; 8] = [
+    0x124c..=0x124f,
+    0x12d1..=0x12de,
+    0x151d..=0x151d,
+    0x1591..=0x1593,
+    0x1599..=0x159b,
+    0x1888..=0x1888,
+    0x188a..=0x189a,
+    0x579c..=0x579f,
+];
+const ICE_FIRMWARE: [&str; 2] = ["lib/firmware/intel/ice/ddp", "lib/firmware/updates/intel/ice/ddp"];
 /// VFIO takes a group of devices only if each has one of these drivers, or none.
 const HARMLESS_DRIVERS: [&str; 3] = ["vfio-pci", "pci-stub", "pcieport"];
 /// The argument that sets how many queues a virtual device has. It has one by default.
@@ -37,7 +51,7 @@ pub struct Findings {
     pub warnings: Vec<String>,
 }
 
-/// A machine, as its `/sys` and `/dev` show it.
+/// A machine, as its files show it.
 pub struct Host {
     root: PathBuf,
 }
@@ -66,6 +80,15 @@ impl Host {
         found
     }
 
+    /// A device with the arguments that its driver needs.
+    pub fn prepare(&self, device: Device) -> Device {
+        match target(self.card(device.name()).join("driver")).as_deref() {
+            // From eight queues on it would copy headers into its ring, where a stale frame cannot be spoilt (rule 10).
+            Some("mlx5_core") => device.with_default("txqs_min_inline", u16::MAX),
+            _ => device,
+        }
+    }
+
     fn card(&self, address: &str) -> PathBuf {
         self.root.join("sys/bus/pci/devices").join(address)
     }
@@ -84,14 +107,21 @@ impl Host {
         }
         let driver = target(card.join("driver")).unwrap_or("no driver".to_owned());
         if read(card.join("vendor")) == MELLANOX {
-            return (!SHARING_DRIVERS.contains(&driver.as_str())).then(|| {
-                format!(
+            if !SHARING_DRIVERS.contains(&driver.as_str()) {
+                return Some(format!(
                     "{address} is bound to {driver}, but DPDK drives such a card through the kernel's own driver; run \
                      `driverctl unset-override {address}`"
-                )
-            });
+                ));
+            }
+            let used = names(card.join("net")).into_iter().find(|name| self.is_in_use(&card, name))?;
+            return Some(format!(
+                "the host uses {used}, whose frames DPDK would take with {address}; move its addresses, VLANs and bonds to \
+                 another port, or name a virtual function"
+            ));
         }
-        let Some(group) = target(card.join("iommu_group")) else {
+        // Without one, DPDK needs physical addresses, which the service may not read.
+        let is_real = |group: &String| !self.root.join(format!("dev/vfio/noiommu-{group}")).exists();
+        let Some(group) = target(card.join("iommu_group")).filter(is_real) else {
             return Some(format!(
                 "{address} has no IOMMU, which vfio-pci needs; turn on VT-d or AMD-Vi in the firmware, boot with \
                  `intel_iommu=on iommu=pt`, and run `driverctl set-override {address} vfio-pci`"
@@ -115,11 +145,39 @@ impl Host {
                 ));
             }
         }
-        let has_file =
-            ["", "noiommu-"].iter().any(|kind| self.root.join(format!("dev/vfio/{kind}{group}")).exists());
-        (!has_file).then(|| {
-            format!("{address} needs /dev/vfio/{group}, which is not there; /usr/share/keel/dpdk.conf gives it to the service")
+        if !self.root.join(format!("dev/vfio/{group}")).exists() {
+            return Some(format!(
+                "{address} needs /dev/vfio/{group}, which is not there; /usr/share/keel/dpdk.conf gives it to the service"
+            ));
+        }
+        self.lacks_firmware(&card).then(|| {
+            format!(
+                "{address} needs /{}/ice.pkg; install Debian's firmware for Intel's cards",
+                ICE_FIRMWARE[0]
+            )
         })
+    }
+
+    /// Whether the kernel has a route through an interface of this `card`, or another interface on top of it.
+    fn is_in_use(&self, card: &Path, interface: &str) -> bool {
+        read(self.root.join("proc/net/route"))
+            .lines()
+            .any(|it| it.split_whitespace().next() == Some(interface))
+            || names(card.join("net").join(interface)).iter().any(|name| name.starts_with("upper_"))
+    }
+
+    fn lacks_firmware(&self, card: &Path) -> bool {
+        let device = u16::from_str_radix(read(card.join("device")).trim_start_matches("0x"), 16);
+        let mut files = ICE_FIRMWARE.iter().flat_map(|folder| names(self.root.join(folder)));
+        // A file may also be named for one card's serial number, which is not known here.
+        let is_package = |name: String| {
+            name.trim_end_matches(".xz")
+                .strip_suffix(".pkg")
+                .is_some_and(|it| it == "ice" || it.len() == "ice-".len() + 16)
+        };
+        read(card.join("vendor")) == INTEL
+            && device.is_ok_and(|device| ICE.iter().any(|range| range.contains(&device)))
+            && !files.any(is_package)
     }
 
     /// Too few free pages are no fault, since it may be this very node that has them.

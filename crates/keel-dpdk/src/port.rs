@@ -7,12 +7,16 @@ use std::net::{IpAddr, SocketAddrV4};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::shim::{self, Abilities, Calls, Rule};
 use crate::{Mempool, Receiver, Sender};
 
 const ARP: u16 = 0x0806;
+/// Their rules pass over a VLAN's tag. They refuse one that names it beside an address, or miss frames that have a priority.
+const BLIND_TO_TAGS: [&str; 5] = ["net_bnxt", "net_i40e", "net_iavf", "net_ice", "net_ixgbe"];
+/// It takes a rule that names no protocol to be for all but UDP, TCP and SCTP.
+const FILES_UDP_APART: &str = "net_i40e";
 /// If these are asked to verify checksums, their host may leave the checksums out, and the node would forward them so.
 const PARAVIRTUAL: [&str; 4] = ["net_virtio", "net_vhost", "net_vmxnet3", "net_netvsc"];
 
@@ -72,6 +76,8 @@ pub struct Port {
     /// Only a bond has any.
     members: Vec<Port>,
     is_open: bool,
+    /// Those that it has been given. A card may refuse one that it has already.
+    rules: Vec<Rule>,
 }
 
 impl Port {
@@ -85,7 +91,15 @@ impl Port {
             )
         })?;
         let driver = abilities.driver.read().unwrap_or_default();
-        Ok(Self { calls, name: name.to_owned(), driver, abilities, members: Vec::new(), is_open: false })
+        Ok(Self {
+            calls,
+            name: name.to_owned(),
+            driver,
+            abilities,
+            members: Vec::new(),
+            is_open: false,
+            rules: Vec::new(),
+        })
     }
 
     /// Joins ports that are not open. A lone one stays as it is.
@@ -129,7 +143,7 @@ impl Port {
         Mempool::new(self.calls, buffers, mtu, self.abilities.numa_node)
     }
 
-    /// Starts it, and returns its queues by their number. It takes frames for any address, and obeys no pause frames.
+    /// Starts it, and returns its queues by their number. It takes frames for any address, and obeys no pause frames if it can help it.
     pub fn open(&mut self, setup: Setup, mempool: &'static Mempool) -> Result<Vec<(Receiver, Sender)>> {
         ensure!(self.largest_mtu() >= setup.mtu.into(), "{} cannot have an MTU of {}", self.name, setup.mtu);
         ensure!(!std::mem::replace(&mut self.is_open, true), "{} is open already", self.name);
@@ -151,9 +165,11 @@ impl Port {
         // A pause frame stops BFD and heartbeats with all the rest, and hides how long frames have waited.
         for Self { name, abilities, .. } in devices {
             // SAFETY: the port exists.
-            unsafe { (calls.stop_pauses)(abilities.port) }
-                .into_result()
-                .with_context(|| format!("cannot open {name}"))?;
+            if let Some(failure) = unsafe { (calls.stop_pauses)(abilities.port) }.read() {
+                warn!(
+                    "{name} still obeys pause frames ({failure}); turn them off on its physical function, or on the switch"
+                );
+            }
         }
         info!(
             "{name} ({driver}) has {} queues of {} slots, {} RSS, and {} checksum offload",
@@ -175,6 +191,11 @@ impl Port {
 
     /// Has the card put some frames of a VLAN, or untagged ones, on this queue, whatever their hash. It must be open.
     pub fn steer(&mut self, vlan: Option<u16>, frames: Match, queue: u16) -> Result<()> {
+        let drivers = || self.devices().iter().map(|device| device.driver.as_str());
+        let vlan =
+            vlan.filter(|_| !drivers().all(|it| BLIND_TO_TAGS.iter().any(|prefix| it.starts_with(prefix))));
+        let needs_udp = matches!(frames, Match::Host(to) if !to.is_multicast())
+            && drivers().any(|it| it == FILES_UDP_APART);
         let rule = Rule { vlan: vlan.unwrap_or(0), queue, ..Rule::default() };
         let rule = match frames {
             Match::Arp => Rule { ether_type: ARP, ..rule },
@@ -182,10 +203,16 @@ impl Port {
             Match::Host(IpAddr::V6(to)) => Rule { ipv6_destination: to.octets(), ..rule },
             Match::Udp(to) => Rule { destination: to.ip().to_bits(), udp_port: to.port(), ..rule },
         };
-        // SAFETY: the call only reads the rule.
-        unsafe { (self.calls.steer)(self.abilities.port, &rule) }
-            .into_result()
-            .with_context(|| format!("{} ({}) cannot steer {frames} to a queue", self.name, self.driver))
+        for rule in [rule, Rule { is_udp: needs_udp, ..rule }] {
+            if !self.rules.contains(&rule) {
+                // SAFETY: the call only reads the rule.
+                unsafe { (self.calls.steer)(self.abilities.port, &rule) }.into_result().with_context(
+                    || format!("{} ({}) cannot steer {frames} to a queue", self.name, self.driver),
+                )?;
+                self.rules.push(rule);
+            }
+        }
+        Ok(())
     }
 
     /// Whether its link is.

@@ -49,7 +49,7 @@ pub(crate) struct Abilities {
     pub queues: u16,
     pub most_slots: u16,
     pub largest_mtu: u16,
-    /// It has RSS, with a table that can leave a queue out.
+    /// It has RSS.
     pub hashes: bool,
     pub verifies_checksums: bool,
 }
@@ -58,7 +58,7 @@ pub(crate) struct Abilities {
 pub(crate) struct Setup {
     pub mempool: RawMempool,
     pub queues: u16,
-    /// RSS uses the first so many, or is off.
+    /// RSS uses the first so many, or is off. The shim turns it off if it has no table, and so cannot leave a queue out.
     pub hashed_queues: u16,
     /// The shim changes it to what the receiving rings have.
     pub slots: u16,
@@ -66,7 +66,7 @@ pub(crate) struct Setup {
     pub verifies_checksums: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 #[repr(C)]
 pub(crate) struct Rule {
     pub destination: u32,
@@ -75,6 +75,8 @@ pub(crate) struct Rule {
     pub ether_type: u16,
     pub udp_port: u16,
     pub queue: u16,
+    /// With no `udp_port`, any will do.
+    pub is_udp: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -147,7 +149,7 @@ pub(crate) fn load(file: &std::path::Path) -> Result<&'static Calls> {
     // global so that DPDK's drivers find the function that it replaces.
     let loaded = unsafe {
         Library::open(Some(file), RTLD_NOW | RTLD_GLOBAL).and_then(|library| {
-            let calls = library.get::<extern "C" fn() -> *const c_void>(b"keel_dpdk_calls_2")?();
+            let calls = library.get::<extern "C" fn() -> *const c_void>(b"keel_dpdk_calls_3")?();
             library.into_raw();
             Ok(&*calls.cast())
         })

@@ -62,6 +62,12 @@ impl Server {
         self.link(card, "iommu_group", &group);
     }
 
+    fn make_nvidia(&self) {
+        self.write(CARD, "vendor", "0x15b3");
+        self.link(CARD, "driver", "mlx5_core");
+        self.write(&format!("{CARD}/net/eth2"), "mtu", "1500");
+    }
+
     fn name(&mut self, device: &str) {
         self.needs.mempools[0].0[0] = device.parse().unwrap();
     }
@@ -92,12 +98,16 @@ fn after(change: fn(&mut Server)) -> Findings {
 
 #[test]
 fn a_server_that_lacks_nothing_passes() {
-    let fine: [fn(&mut Server); 5] = [
+    let fine: [fn(&mut Server); 6] = [
         |_| {},
         |server| {
-            server.write(CARD, "vendor", "0x15b3");
-            server.link(CARD, "driver", "mlx5_core");
+            server.write(CARD, "device", "0x1592");
+            server.write("lib/firmware/updates/intel/ice/ddp", "ice.pkg.xz", "");
+        },
+        |server| {
+            server.make_nvidia();
             server.remove(CARD, "iommu_group");
+            server.write("proc/net", "route", "Iface\tDestination\neth21\t0002000A");
         },
         |server| {
             let gigantic = PAGES.replace("2048", "1048576");
@@ -114,7 +124,29 @@ fn a_server_that_lacks_nothing_passes() {
 
 #[test]
 fn each_fault_is_named_with_its_remedy() {
-    let cases: [Case; 12] = [
+    let cases: [Case; 16] = [
+        (|server| server.write(CARD, "device", "0x1592"), "needs /lib/firmware/intel/ice/ddp/ice.pkg"),
+        (
+            |server| {
+                server.remove("dev/vfio", "7");
+                server.write("dev/vfio", "noiommu-7", "");
+            },
+            "has no IOMMU",
+        ),
+        (
+            |server| {
+                server.make_nvidia();
+                server.write("proc/net", "route", "Iface\tDestination\neth2\t0002000A");
+            },
+            "the host uses eth2",
+        ),
+        (
+            |server| {
+                server.make_nvidia();
+                server.write(&format!("{CARD}/net/eth2"), "upper_bond0", "");
+            },
+            "the host uses eth2",
+        ),
         (|server| server.name("3c:00.0"), "0000:3c:00.0 is not in this machine"),
         (|server| server.write(CARD, "class", "0x010802"), "is not a network card"),
         (
@@ -170,4 +202,14 @@ fn what_would_only_be_slow_is_warned_of() {
             "{faults:?} {warnings:?}"
         );
     }
+}
+
+#[test]
+fn an_nvidia_card_copies_no_headers_into_its_ring_unless_it_is_told_to() {
+    let server = Server::new();
+    server.make_nvidia();
+    let prepared = |device: &str| Host::at(server.root.path()).prepare(device.parse().unwrap()).to_string();
+    assert_eq!(prepared("3b:00.0"), "0000:3b:00.0,txqs_min_inline=65535");
+    assert_eq!(prepared("3b:00.0,txqs_min_inline=8"), "0000:3b:00.0,txqs_min_inline=8");
+    assert_eq!(prepared("3b:00.1"), "0000:3b:00.1");
 }

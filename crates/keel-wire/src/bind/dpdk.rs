@@ -62,7 +62,7 @@ pub(super) fn open(settings: &Settings, dpdk: &Dpdk, group: &Group) -> Result<Ve
     })?;
     let setup = Setup {
         queues: workers as u16 + 1,
-        hashed_queues: workers as u16,
+        hashed_queues: if dpdk.steering == Steering::Rules { group.hashed_queues } else { workers } as u16,
         slots: dpdk.ring_slots as u16,
         mtu: mtu as u16,
         checksum_offload: dpdk.checksum_offload,
@@ -102,7 +102,11 @@ fn start(settings @ &Settings { workers, .. }: &Settings, dpdk: &Dpdk) -> Result
     let groups = Vec::from_iter(Group::all(settings));
     let memory = Environment::OWN_BYTES + groups.iter().map(bytes).sum::<usize>();
     let environment = Environment {
-        devices: groups.iter().flat_map(devices).map(|it| it.clone().with_slots(dpdk.ring_slots)).collect(),
+        devices: groups
+            .iter()
+            .flat_map(devices)
+            .map(|it| Host::at("/").prepare(it.clone().with_slots(dpdk.ring_slots)))
+            .collect(),
         ordinary_memory: (!dpdk.huge_pages).then_some(memory),
         options: dpdk.eal_options.clone(),
     };

@@ -26,6 +26,8 @@ pub(super) struct Interface {
 /// Interfaces that share a pool.
 pub(crate) struct Group {
     pub(super) interfaces: Vec<Interface>,
+    /// With rules in force, the frames that have none are spread over the first so many queues.
+    pub(super) hashed_queues: usize,
     pub(super) mtu: usize,
     pub(super) mtu_setting: &'static str,
     /// So many that the pool never runs dry.
@@ -56,19 +58,13 @@ impl Group {
             }
             let in_ipv6 =
                 ipv6_address.into_iter().flat_map(|own| [own, ndp::solicited_node(own).0]).map(IpAddr::V6);
-            for frames in
-                [Match::Arp, Match::Host(address.into())].into_iter().chain(in_ipv6.map(Match::Host))
-            {
-                // A card may refuse a rule that it has already.
-                if !steering.contains(&(vlan, frames, workers)) {
-                    steering.push((vlan, frames, workers));
-                }
-            }
+            let own = [Match::Arp, Match::Host(address.into())].into_iter().chain(in_ipv6.map(Match::Host));
+            steering.extend(own.map(|frames| (vlan, frames, workers)));
         }
         // Frames between workers are in their queue, or just taken from it, or wait for the end of the round to be put in it.
         let passed = wire.frames_between_workers(workers) + 2 * READ + FRAMES_IN_ROUND;
         let buffers = in_rings(settings, &interfaces) + workers * (wire.spare_buffers() + passed);
-        Self { interfaces, mtu: wire.mtu, mtu_setting: "wire.mtu", buffers }
+        Self { interfaces, hashed_queues: workers, mtu: wire.mtu, mtu_setting: "wire.mtu", buffers }
     }
 
     pub fn of_peers(settings @ &Settings { address, workers, .. }: &Settings, peers: &Peers) -> Self {
@@ -76,9 +72,11 @@ impl Group {
             |lane: usize| Match::Udp(SocketAddrV4::new(peers.address.addr(), address.port() + lane as u16));
         let &Peers { memif, ref dpdk, vlan, .. } = peers;
         let mut steering = vec![(vlan, Match::Arp, workers), (vlan, lane(0), workers)];
-        steering.extend((0..workers).map(|worker| (vlan, lane(1 + worker), worker)));
+        // Some cards take no rule for the first queue, so that gets all that has none.
+        steering.extend((1..workers).map(|worker| (vlan, lane(1 + worker), worker)));
         let interfaces = vec![Interface { memif, dpdk: dpdk.clone(), vlans: vec![vlan], steering }];
         Self {
+            hashed_queues: 1,
             mtu: settings.datagram_bytes + udp::HEADERS_LEN,
             mtu_setting: "cluster.mtu",
             buffers: in_rings(settings, &interfaces) + (workers + 1) * BUFFERS_KEPT_BY_LANE,

@@ -2,6 +2,7 @@
 // none of that work, but notes in the file $KEEL_CARD_NOTES how it was set up. Frames are called good if their
 // UDP source port is odd, and said to hold a tunnel if that is 4789. With port 2 they are chained. A frame that ends in 0xff finds no
 // room to be sent, and is moved behind the others, as a bond does with those of a member that is full.
+// $KEEL_CARD_DRIVER names a profile, which adds the refusals and the limits that DPDK 22.11's source shows for that driver.
 #define _GNU_SOURCE
 #define ALLOW_EXPERIMENTAL_API
 #include <arpa/inet.h>
@@ -16,20 +17,45 @@
 #define REAL(function) ((typeof(&function))dlsym(dlopen("librte_ethdev.so", RTLD_NOW), #function))
 #define NOTE(...) dprintf(open(getenv("KEEL_CARD_NOTES"), O_WRONLY | O_APPEND), __VA_ARGS__)
 
+static const struct profile {
+    const char *driver;
+    // The buffers that its vector path gives the card in one call, however many frames it returns.
+    unsigned refill;
+    bool refuses_tag_with_ip, refuses_tag_with_type, refuses_ipv6, refuses_queue_0, refuses_rules, keeps_pauses;
+    // Its RSS table has no size until it is configured.
+    bool sizes_table_late;
+} profiles[] = {
+    {.driver = "net_card"},
+    {.driver = "mlx5_pci", .keeps_pauses = true},
+    {.driver = "net_ice", .refill = 64, .refuses_tag_with_ip = true, .refuses_tag_with_type = true},
+    {.driver = "net_iavf", .refill = 32, .refuses_tag_with_ip = true, .refuses_tag_with_type = true},
+    {.driver = "net_i40e", .refill = 32},
+    {.driver = "net_ixgbe", .refill = 32, .refuses_tag_with_ip = true, .refuses_ipv6 = true},
+    {.driver = "net_bnxt", .refuses_tag_with_ip = true, .refuses_queue_0 = true, .keeps_pauses = true, .sizes_table_late = true},
+    {.driver = "net_ena", .refuses_rules = true},
+};
+
+static const struct profile *profile(void) {
+    const struct profile *found = profiles;
+    while (strcmp(found->driver, getenv("KEEL_CARD_DRIVER")) != 0) found++;
+    return found;
+}
+
 int rte_eth_dev_info_get(uint16_t port, struct rte_eth_dev_info *info) {
     int outcome = REAL(rte_eth_dev_info_get)(port, info);
     info->max_rx_queues = 4;
     info->max_mtu = 4000;
     info->max_rx_pktlen = 9000;
-    info->driver_name = "net_card";
-    info->reta_size = 128;
+    info->driver_name = profile()->driver;
+    info->reta_size = profile()->sizes_table_late && !info->nb_rx_queues ? 0 : 128;
     info->flow_type_rss_offloads = RTE_ETH_RSS_IPV4 | RTE_ETH_RSS_NONFRAG_IPV4_TCP | RTE_ETH_RSS_L2_PAYLOAD;
     info->rx_offload_capa = RTE_ETH_RX_OFFLOAD_CHECKSUM | RTE_ETH_RX_OFFLOAD_TCP_LRO | RTE_ETH_RX_OFFLOAD_SCATTER;
     return outcome;
 }
 
-static uint16_t judge(__rte_unused uint16_t port, __rte_unused uint16_t queue, struct rte_mbuf **mbufs, uint16_t count,
+static uint16_t judge(uint16_t port, __rte_unused uint16_t queue, struct rte_mbuf **mbufs, uint16_t count,
                       __rte_unused uint16_t most, __rte_unused void *argument) {
+    if (profile()->refill && count > profile()->refill) NOTE("%u: the ring shrinks\n", port);
     for (unsigned at = 0; at < count; at++) {
         unsigned source = ntohs(*rte_pktmbuf_mtod_offset(mbufs[at], uint16_t *, 34));
         mbufs[at]->ol_flags = source % 2 ? RTE_MBUF_F_RX_L4_CKSUM_GOOD : RTE_MBUF_F_RX_L4_CKSUM_NONE;
@@ -81,6 +107,7 @@ int rte_eth_dev_flow_ctrl_get(__rte_unused uint16_t port, struct rte_eth_fc_conf
 }
 
 int rte_eth_dev_flow_ctrl_set(uint16_t port, struct rte_eth_fc_conf *conf) {
+    if (profile()->keeps_pauses) return -ENOTSUP;
     NOTE("%u: pauses %s\n", port, conf->mode == RTE_ETH_FC_NONE ? "off" : "on");
     return 0;
 }
@@ -88,12 +115,31 @@ int rte_eth_dev_flow_ctrl_set(uint16_t port, struct rte_eth_fc_conf *conf) {
 #define MATCHED(kind, field) \
     (((const struct rte_flow_item_##kind *)item->spec)->hdr.field & ((const struct rte_flow_item_##kind *)item->mask)->hdr.field)
 
+static bool is_refused(const struct rte_flow_item *item, uint16_t queue) {
+    bool has_tag = false, has_type = false, has_ip = false, has_ipv6 = false;
+    for (; item->type != RTE_FLOW_ITEM_TYPE_END; item++) {
+        has_tag |= item->type == RTE_FLOW_ITEM_TYPE_VLAN;
+        has_type |= item->type == RTE_FLOW_ITEM_TYPE_VLAN && MATCHED(vlan, eth_proto);
+        has_ipv6 |= item->type == RTE_FLOW_ITEM_TYPE_IPV6;
+        has_ip |= has_ipv6 || item->type == RTE_FLOW_ITEM_TYPE_IPV4;
+    }
+    const struct profile *card = profile();
+    return card->refuses_rules || (card->refuses_queue_0 && queue == 0) || (card->refuses_ipv6 && has_ipv6) ||
+           (card->refuses_tag_with_ip && has_tag && has_ip) || (card->refuses_tag_with_type && has_type);
+}
+
 struct rte_flow *rte_flow_create(uint16_t port, const struct rte_flow_attr *attr, const struct rte_flow_item item[],
-                                 const struct rte_flow_action actions[], __rte_unused struct rte_flow_error *error) {
+                                 const struct rte_flow_action actions[], struct rte_flow_error *error) {
     if (!attr->ingress || actions[0].type != RTE_FLOW_ACTION_TYPE_QUEUE || actions[1].type != RTE_FLOW_ACTION_TYPE_END)
         return NULL;
+    uint16_t queue = ((const struct rte_flow_action_queue *)actions->conf)->index;
+    if (is_refused(item, queue)) {
+        error->message = "the pattern is not supported";
+        return NULL;
+    }
     NOTE("%u:", port);
     for (; item->type != RTE_FLOW_ITEM_TYPE_END; item++) {
+        if (item->type == RTE_FLOW_ITEM_TYPE_UDP && !item->spec) NOTE(" UDP");
         if (!item->spec) continue;
         if (item->type == RTE_FLOW_ITEM_TYPE_ETH) NOTE(" type %#x", ntohs(MATCHED(eth, ether_type)));
         if (item->type == RTE_FLOW_ITEM_TYPE_VLAN) NOTE(" VLAN %u", ntohs(MATCHED(vlan, vlan_tci)));
@@ -106,6 +152,6 @@ struct rte_flow *rte_flow_create(uint16_t port, const struct rte_flow_attr *attr
         }
         if (item->type == RTE_FLOW_ITEM_TYPE_UDP) NOTE(" port %u", ntohs(MATCHED(udp, dst_port)));
     }
-    NOTE(" to queue %u\n", ((const struct rte_flow_action_queue *)actions->conf)->index);
+    NOTE(" to queue %u\n", queue);
     return malloc(1);
 }

@@ -22,11 +22,17 @@ fn alone(test: impl FnOnce()) {
 
 /// The same, with devices that pass for real cards.
 fn with_cards(test: impl FnOnce()) {
+    with_driver("net_card", test);
+}
+
+/// The same, with one of the profiles of `card.c`.
+pub fn with_driver(driver: &str, test: impl FnOnce()) {
     let preload = |child: &mut Command, folder: &std::path::Path| {
         let script = r#"cc -shared -fPIC "$0" -o "$1" $(pkg-config --cflags libdpdk) -lrte_ethdev"#;
         let (source, library) =
             (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/rings/card.c"), folder.join("card.so"));
         assert!(Command::new("sh").args(["-c", script, source]).arg(&library).status().unwrap().success());
+        child.env("KEEL_CARD_DRIVER", driver);
         // The shim must still come before DPDK itself.
         child.env("LD_PRELOAD", std::env::join_paths([library, keel_dpdk::find_shim().unwrap()]).unwrap());
     };
@@ -47,7 +53,7 @@ fn in_own_process(prepare: impl FnOnce(&mut Command, &std::path::Path), test: im
     assert!(output.status.success() && text.contains("1 passed"), "{}: {text}", output.status);
 }
 
-fn rig(settings: impl FnOnce(&Server) -> Settings) -> Rig {
+pub fn rig(settings: impl FnOnce(&Server) -> Settings) -> Rig {
     let server = Server::start();
     Rig::of(settings(&server), server)
 }
@@ -56,7 +62,7 @@ fn steered() -> Rig {
     rig(|server| server.dpdk_settings(1, STEERED))
 }
 
-fn refusal(settings: &Settings) -> String {
+pub fn refusal(settings: &Settings) -> String {
     format!("{:#}", keel_wire::bind(settings).err().expect("it has started"))
 }
 
@@ -225,11 +231,10 @@ fn cards_hash_over_the_workers_alone_and_steer_the_rest() {
         let mut attached = [(); 3].map(|()| server.interface());
         assert!(attached.iter_mut().all(|card| card.queues() == 3 && card.put(2, &transit(0))));
         let expected = "\
-            2: RSS shares 64 64 0, offloads 0xe
+            2: RSS shares 128 0 0, offloads 0xe
             2: pauses off
             2: type 0x806 to queue 2
             2: 10.9.0.1 port 7400 to queue 2
-            2: 10.9.0.1 port 7401 to queue 0
             2: 10.9.0.1 port 7402 to queue 1
             0: RSS shares 64 64 0, offloads 0xe
             0: pauses off
@@ -308,6 +313,6 @@ fn an_mtu_that_one_card_cannot_carry_leaves_all_of_them_alone() {
     });
 }
 
-fn notes() -> String {
+pub fn notes() -> String {
     std::fs::read_to_string(std::env::var_os(NOTES).unwrap()).unwrap()
 }

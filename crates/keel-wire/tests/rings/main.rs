@@ -1,6 +1,7 @@
 //! A node's rings against a memif server that the test itself drives, one frame at a time.
 
 mod dpdk;
+mod drivers;
 mod peers;
 mod rig;
 mod routers;
