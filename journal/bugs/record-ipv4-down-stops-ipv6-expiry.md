@@ -16,7 +16,7 @@ So did IPv6 while only IPv4 was down, and hairpins while the outside router was.
 - **Its cost.** As a router returns, a suspended flow drops its far end's packets until its owner has noted that: some 150 ms, or as long as that node's BFD is late. The flow is not harmed.
   An independent test of the fix showed that "late" has no bound. A router was away for two timeouts, and returned with IPv6 before IPv4, or with its kernel's routes before BIRD. Streams that only their far ends send stayed shut meanwhile, 16 of 16 and 48 of 48, where all had passed before the fix.
   That is open, as `open_bug_a_stream_goes_on_when_its_router_returns_in_part`. The fix was kept, since the old bug took one crash of BIRD and let packets in, while this takes a long outage with a partial return, and loses no mapping. Mending the IPv6 half takes what is described next.
-- **Still open.** Once BFD is back, every suspended flow has its whole timeout again, for both ends: `open_bug_an_idle_flow_stays_shut_after_the_routers_only_seemed_lost`.
+- **Left open then,** and [since mended](../0180-what-counts-as-a-lost-router.md), as is the cost above. Once BFD is back, every suspended flow has its whole timeout again, for both ends: `open_bug_an_idle_flow_stays_shut_after_the_routers_only_seemed_lost`.
   `audit/run-kinds shared` showed that after a one-way partition, in two of three runs: 9 of 504 and 12 of 583 probes were let in, all after the mend. The cause was inferred. The one run before the fix held, so it may be new.
   A node gets the very same packets from a router that kept all its routes as from one that lost those of one silent flow, and echoes return in both cases. To leave the flow shut would end a stream to a silent subscriber in the second.
   Where only IPv4 was down, IPv6's own sessions do tell. To go by them takes a second record of service in the shard's notes, and a node without IPv4 routers does not look for partitions. It was not built.

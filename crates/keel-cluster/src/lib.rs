@@ -24,7 +24,7 @@ mod upgrade;
 
 pub use balance::{Domain, Strain, WorkerLoad};
 pub use command::Command;
-pub use control::{Action, Beacon, Claim, Control, REWRITES_AT_ONCE, Readiness, Routers};
+pub use control::{Action, Beacon, Claim, Control, Forwarding, REWRITES_AT_ONCE, Readiness, Routers};
 pub use detector::Verdict;
 pub use heartbeat::{BeaconPort, RouterLoss, Traffic};
 pub use map::Map;

@@ -9,10 +9,11 @@ use keel_packet::arp::Arp;
 use keel_packet::bfd::{Control, Echo};
 use keel_packet::ethernet::Frame;
 use keel_packet::{Mac, ethernet, ipv4, ipv6, label, ndp, vxlan};
-use keel_state::{Side, Tally};
+use keel_state::{Side, Tally, Time};
 
 use super::frames::{FRAMING, NextHop, framing, mac_for};
 use crate::Counter;
+use crate::senders::Senders;
 use crate::settings::{RealmNumbers, Wire};
 
 /// ARP or neighbour discovery, or a BFD packet or an echo for the node itself.
@@ -72,6 +73,7 @@ impl Framing {
 pub struct Ingress {
     networks: [Network; 2],
     realms: RealmNumbers,
+    senders: Senders,
     tally: Tally<Counter>,
 }
 
@@ -94,26 +96,51 @@ impl Ingress {
                 .map(|_| None)
                 .collect(),
         });
-        Self { networks, realms: wire.realm_numbers(), tally: Tally::default() }
+        Self { networks, realms: wire.realm_numbers(), senders: Senders::default(), tally: Tally::default() }
     }
 
     /// Takes what is known of each router, by its number.
     pub fn set_next_hops(&mut self, next_hops: &[NextHop]) {
         let [inside, outside] = &mut self.networks;
-        let macs = [
-            &mut inside.router_macs,
-            &mut outside.router_macs,
-            &mut inside.ipv6_router_macs,
-            &mut outside.ipv6_router_macs,
-        ]
-        .into_iter()
-        .flatten();
-        macs.zip(next_hops).for_each(|(mac, hop)| *mac = hop.mac);
+        let lists = [
+            (&mut inside.router_macs, Side::Inside, false),
+            (&mut outside.router_macs, Side::Outside, false),
+            (&mut inside.ipv6_router_macs, Side::Inside, true),
+            (&mut outside.ipv6_router_macs, Side::Outside, true),
+        ];
+        let mut hops = next_hops.iter().enumerate();
+        self.senders.clear();
+        for (macs, side, is_ipv6) in lists {
+            for (mac, (number, hop)) in macs.iter_mut().zip(&mut hops) {
+                *mac = hop.mac;
+                if let (Some(mac), false) = (hop.mac, hop.up) {
+                    self.senders.watch(number, side, is_ipv6, mac);
+                }
+            }
+        }
+    }
+
+    /// The next hops whose BFD is down, and that sent some of the last packets. None is named more often than every few milliseconds.
+    #[inline]
+    pub fn take_senders(&mut self, now: Time) -> impl Iterator<Item = usize> {
+        self.senders.take(now)
     }
 
     /// The packets to be forwarded, each with the side it came from. A realm's keeps its [`label`]. Frames for the node itself go to `link`.
-    #[inline(never)]
     pub fn packets<'a>(
+        &mut self,
+        trains: impl Iterator<Item = Train<'a>>,
+        link: impl FnMut(LinkFrame),
+    ) -> Vec<(Side, PacketRef<'a>)> {
+        match self.senders.is_empty() {
+            true => self.unwrap_trains::<false>(trains, link),
+            false => self.unwrap_trains::<true>(trains, link),
+        }
+    }
+
+    /// Senders are `NOTED` by a loop of its own, so that this costs a packet nothing while BFD is up.
+    #[inline(never)]
+    fn unwrap_trains<'a, const NOTED: bool>(
         &mut self,
         trains: impl Iterator<Item = Train<'a>>,
         mut link: impl FnMut(LinkFrame),
@@ -123,6 +150,7 @@ impl Ingress {
             let tunnels = self.trusted_tunnels(from.ip());
             packets.reserve(datagrams.len());
             for datagram in datagrams {
+                let before = packets.len();
                 match self.packet_to_forward(&tunnels, datagram) {
                     Some((side, packet)) => packets.push((side, packet.into())),
                     None => match self
@@ -132,6 +160,9 @@ impl Ingress {
                         Some(end) => packets.push((Side::Inside, datagram[..end].into())),
                         None => self.take_other(&tunnels, datagram, &mut link),
                     },
+                }
+                if NOTED && let Some(&(side, _)) = packets.get(before) {
+                    self.senders.note(side, &datagram[vxlan::HEADER_LEN..]);
                 }
             }
         }
@@ -143,6 +174,17 @@ impl Ingress {
     pub(super) fn packets_in_frames<'a>(
         &mut self,
         frames: impl Iterator<Item = (usize, impl Into<PacketRef<'a>>)>,
+        link: impl FnMut(LinkFrame),
+    ) -> Vec<(Side, PacketRef<'a>)> {
+        match self.senders.is_empty() {
+            true => self.unwrap_frames::<false>(frames, link),
+            false => self.unwrap_frames::<true>(frames, link),
+        }
+    }
+
+    fn unwrap_frames<'a, const NOTED: bool>(
+        &mut self,
+        frames: impl Iterator<Item = (usize, impl Into<PacketRef<'a>>)>,
         mut link: impl FnMut(LinkFrame),
     ) -> Vec<(Side, PacketRef<'a>)> {
         let mut packets = Vec::with_capacity(256);
@@ -150,11 +192,17 @@ impl Ingress {
             let mut frame = frame.into();
             match self.packet_in_frame(interface, &frame) {
                 Some((side, len)) => {
+                    if NOTED {
+                        self.senders.note(side, &frame);
+                    }
                     frame.narrow(ethernet::HEADER_LEN..ethernet::HEADER_LEN + len);
                     packets.push((side, frame));
                 }
                 None => match self.tagged_for_realm(interface, &frame) {
                     Some(part) => {
+                        if NOTED {
+                            self.senders.note(Side::Inside, &frame);
+                        }
                         frame.narrow(part);
                         packets.push((Side::Inside, frame));
                     }

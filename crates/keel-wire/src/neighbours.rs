@@ -8,9 +8,9 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use ipnet::IpNet;
-use keel_cluster::{Beacon, BeaconPort, Registration, RouterLoss, Routers};
+use keel_cluster::{Beacon, BeaconPort, Forwarding, Registration, RouterLoss, Routers};
 use keel_io::Inbox;
-use keel_packet::bfd::{self, Control, Echo, Intervals, Permit, Session};
+use keel_packet::bfd::{self, Control, Echo, Intervals, Permit, Session, State};
 use keel_packet::{Mac, ethernet};
 use keel_seal::KeyRing;
 use keel_state::{Cut, Member, Prefixes, Side, Time};
@@ -24,6 +24,7 @@ use super::ingress::{Ingress, LinkFrame};
 use super::link_check::{Fault, LinkCheck};
 use super::link_load::Load;
 use super::neighbour_sockets::{LinkQueues, NeighbourSockets};
+use super::signs::{Signs, Standing};
 use super::sockets::Exit;
 use crate::settings::{BfdTimers, Network, Router, Wire};
 
@@ -57,12 +58,14 @@ pub struct Bfd {
     pub up: bool,
     /// Whether the router has lately answered ARP or neighbour discovery, which it is asked only while the session is down.
     pub answers_arp: bool,
+    /// Whether BFD has failed, and its packets have stopped too.
+    pub is_lost: bool,
 }
 
 impl Bfd {
     /// Whether it gives the node a router on `side`. A node that has only IPv6 there holds no shard.
     pub fn serves(&self, side: Side) -> bool {
-        self.up && self.side == side && self.router.is_ipv4()
+        !self.is_lost && self.side == side && self.router.is_ipv4()
     }
 }
 
@@ -78,6 +81,11 @@ struct Neighbour {
     /// ARP requests since its last reply.
     unanswered: u8,
     claimants: Claimants,
+    signs: Signs,
+    /// Its [name among the nodes](Forwarding::senders).
+    tag: u32,
+    /// As of the last [check](Neighbours::check_links), if BFD is down.
+    standing: Standing,
     link: LinkCheck,
 }
 
@@ -125,6 +133,13 @@ fn uncovered(route: IpNet, others: &[IpNet]) -> Vec<IpNet> {
     }
 }
 
+/// Nodes may know one router by different addresses, so it goes by where it leads. This is FNV-1a.
+fn tag_of(side: Side, routes: impl Iterator<Item = IpNet>) -> u32 {
+    let routes = IpNet::aggregate(&routes.collect());
+    let bytes = routes.iter().flat_map(|route| route.to_string().into_bytes()).chain([side as u8]);
+    bytes.fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
+}
+
 impl Neighbours {
     /// Sessions start down, and stay so until they are [permitted](Self::run) to come up.
     pub fn new(wire: &Wire, sockets: NeighbourSockets) -> Self {
@@ -141,6 +156,9 @@ impl Neighbours {
                 ask_at: Time::default(),
                 unanswered: UNANSWERED_LIMIT,
                 claimants: Claimants::default(),
+                signs: Signs::default(),
+                tag: tag_of(side, router.routes_by(ends)),
+                standing: Standing::Lost,
                 link: LinkCheck::default(),
             };
         Self {
@@ -231,7 +249,18 @@ impl Neighbours {
         }
         if let Some(control) = control.filter(|_| is_believed) {
             neighbour.session.handle(since_start(now), &control);
+            neighbour.signs.is_turned_off = control.state == State::AdminDown;
         }
+    }
+
+    /// Takes in that a worker got a packet from this [next hop](Ingress::take_senders) `at` some time.
+    pub fn note_sender(&mut self, at: Time, hop: usize) {
+        self.neighbours[hop].note_packet(at, true);
+    }
+
+    /// The same for what a peer has [told](Forwarding::senders).
+    pub fn note_peers_sender(&mut self, at: Time, tag: u32) {
+        self.neighbours.iter_mut().filter(|it| it.tag == tag).for_each(|it| it.note_packet(at, false));
     }
 
     /// Takes in for how long this thread has just waited for input.
@@ -299,9 +328,14 @@ impl Neighbours {
 
     /// Finds whether any routes that this node lacks are its own loss or the cluster's, and returns [how many routers](RouterLoss::routers) had them.
     fn check_routes(&mut self, now: Time, usual: Option<RouterLoss>) -> u8 {
-        let lost = self.neighbours.iter().map(|it| (it.side, self.routes_lost_with(it)));
-        let lost: Vec<_> = lost.filter(|(_, routes)| !routes.is_empty()).collect();
-        let count = if self.has_router_on_each_side() { lost.len().try_into().unwrap_or(u8::MAX) } else { 0 };
+        for it in &mut self.neighbours {
+            it.signs.is_turned_off &= it.unanswered <= UNANSWERED_LIMIT;
+            it.standing = if it.answers_arp() { it.signs.standing(now) } else { Standing::Lost };
+        }
+        // Shards and packets go where BFD is up, whatever else still works: only BFD would show a failure in time.
+        let (down, lost) =
+            (self.routes_without(|it| it.hop.up).len(), self.routes_without(Neighbour::is_there));
+        let count = if self.has_router_on_each_side() { down.try_into().unwrap_or(u8::MAX) } else { 0 };
         if std::mem::replace(&mut self.lost_routers, count) != count {
             self.lost_routers_since = now;
         }
@@ -313,8 +347,7 @@ impl Neighbours {
             // If the router itself has failed, every node is in the same state, and says so.
             self.lacks_routes = usual.all < u8::MAX && usual.routers < count;
             if !self.lacks_routes {
-                let cut = |(side, routes)| Cut::Routes(side, Prefixes::from_iter(routes));
-                self.lost_routes = lost.into_iter().map(cut).collect();
+                self.lost_routes = lost;
             }
         }
         count
@@ -323,6 +356,20 @@ impl Neighbours {
     /// What lies only behind routers that most nodes have lost, as of the last [check](Self::check_links).
     pub fn lost_routes(&self) -> &[Cut] {
         &self.lost_routes
+    }
+
+    /// What this node's own routers carry, whatever the state of BFD, as of the same.
+    pub fn forwarding(&self, now: Time, has_ipv6_flows: bool) -> Forwarding {
+        let of_use = || self.neighbours.iter().filter(|it| has_ipv6_flows || it.ends.is_ipv4());
+        let has_one = |side| of_use().any(|it| it.side == side && it.is_there());
+        let lost = self.routes_without(Neighbour::is_there);
+        let senders = self.neighbours.iter().filter(|it| !it.hop.up && it.signs.are_news(now));
+        Forwarding {
+            on_each_side: has_one(Side::Inside) && has_one(Side::Outside),
+            is_doubtful: lost != self.routes_without(|it| it.hop.up || it.standing == Standing::Forwarding),
+            lost,
+            senders: senders.map(|it| it.tag).collect(),
+        }
     }
 
     /// Whether every link is in use, and has lately lost nothing.
@@ -365,14 +412,29 @@ impl Neighbours {
         self.beacons.drain(..)
     }
 
-    /// What lies behind this router, and can be reached neither by way of it nor of others.
-    fn routes_lost_with(&self, neighbour: &Neighbour) -> Vec<IpNet> {
-        if neighbour.hop.up {
-            return Vec::new();
-        }
-        let others = self.neighbours.iter().filter(|other| other.side == neighbour.side && other.hop.up);
-        let left = IpNet::aggregate(&others.flat_map(|other| other.router.routes_by(other.ends)).collect());
-        neighbour.router.routes_by(neighbour.ends).flat_map(|route| uncovered(route, &left)).collect()
+    /// For each router that does not `count`: what lies behind it and behind none that does, if anything.
+    fn routes_without(&self, counts: fn(&Neighbour) -> bool) -> Vec<Cut> {
+        let behind = |neighbour: &Neighbour| {
+            let others = self.neighbours.iter().filter(|other| other.side == neighbour.side && counts(other));
+            let left =
+                IpNet::aggregate(&others.flat_map(|other| other.router.routes_by(other.ends)).collect());
+            let routes = neighbour.router.routes_by(neighbour.ends).flat_map(|route| uncovered(route, &left));
+            let routes = Vec::from_iter(routes);
+            (!routes.is_empty()).then(|| Cut::Routes(neighbour.side, Prefixes::from_iter(routes)))
+        };
+        self.neighbours.iter().filter(|it| !counts(it)).filter_map(behind).collect()
+    }
+
+    /// What the operator should know of the routers that are not lost though BFD is down.
+    pub fn bfd_warnings(&self, now: Time) -> impl Iterator<Item = String> {
+        self.neighbours.iter().filter(|it| !it.hop.up && it.is_there()).map(move |it| {
+            let (router, family) = (it.ends.router(), if it.ends.is_ipv4() { "IPv4" } else { "IPv6" });
+            let state = if it.signs.is_turned_off { "has turned BFD off (AdminDown)" } else { "has no BFD" };
+            match it.signs.has_sent_lately(now) {
+                true => format!("router {router} {state} but forwards {family}, so a failure would be noticed late or not at all; start its BFD"),
+                false => format!("router {router} {state} and sends no {family} at the moment; start its BFD, and check its routes"),
+            }
+        })
     }
 
     /// What the operator should know of the links.
@@ -446,6 +508,9 @@ impl Neighbours {
             if std::mem::replace(&mut neighbour.hop.up, up) != up {
                 info!(router = %neighbour.ends.router(), "BFD is {}", if up { "up" } else { "down" });
                 (self.changed, neighbour.ask_at) = (true, now);
+                neighbour.signs.begin(now);
+                neighbour.standing = Standing::Lost;
+                neighbour.unanswered = if up { 0 } else { neighbour.unanswered };
             }
             if now >= neighbour.ask_at {
                 neighbour.ask_at = now + ASK_AGAIN;
@@ -519,7 +584,8 @@ impl Neighbours {
             side: it.side,
             router: it.ends.router(),
             up: it.hop.up,
-            answers_arp: it.unanswered < UNANSWERED_LIMIT,
+            answers_arp: it.answers_arp(),
+            is_lost: !it.is_there(),
         };
         self.neighbours.iter().map(session).collect()
     }
@@ -546,12 +612,29 @@ impl AsFd for Neighbours {
 }
 
 impl Neighbour {
+    fn answers_arp(&self) -> bool {
+        self.unanswered < UNANSWERED_LIMIT
+    }
+
+    fn is_there(&self) -> bool {
+        self.hop.up || self.standing > Standing::Lost
+    }
+
+    fn note_packet(&mut self, at: Time, came_here: bool) {
+        // It counts only once it has answered, so one that has just come back is asked at once.
+        if !self.answers_arp() && !self.signs.has_sent_lately(at) {
+            self.ask_at = at;
+        }
+        self.signs.note_packet(at, came_here);
+    }
+
     /// Whoever has the old Ethernet address knows the discriminator, and may have been an impostor. So the session begins again with another.
     fn move_to(&mut self, mac: Mac, timers: BfdTimers) {
         if self.hop.mac.replace(mac).is_some() {
             self.hop.discriminator = new_discriminator();
             self.session = Session::new(self.hop.discriminator, timers.min_interval, timers.multiplier);
             self.link.forget_rounds();
+            self.signs.is_turned_off = false;
         }
     }
 

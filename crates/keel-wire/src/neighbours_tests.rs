@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use keel_cluster::{Beacon, Registration, RouterLoss, Routers};
+use keel_cluster::{Beacon, Forwarding, Registration, RouterLoss, Routers};
 use keel_packet::arp::{Arp, Operation};
 use keel_packet::bfd::{Control, Echo, Permit, Session, State};
 use keel_packet::{Mac, ethernet, ndp, udp, vxlan};
@@ -12,7 +12,8 @@ use keel_seal::KeyRing;
 use keel_state::testing::member;
 use keel_state::{Cut, Side, Time};
 
-use super::{LinkFrame, Load, Neighbours, NextHop};
+use super::{Ingress, LinkFrame, Load, Neighbours, NextHop};
+use crate::discovery::Ends;
 use crate::settings::{Router, Settings, Wire};
 
 const ROUTER: Mac = [2, 0, 0, 0, 0, 1];
@@ -423,6 +424,129 @@ fn the_first_host_to_bring_bfd_up_keeps_the_session() {
     assert_eq!(rig.hops[0].mac, Some(THIEF));
 }
 
+/// Every node is in the same state. The routers answer ARP if they are `there`, and these next hops send packets.
+fn carry(rig: &mut Rig, millis: u32, is_there: bool, senders: &[usize]) -> Forwarding {
+    for _ in 0..millis / 10 {
+        rig.run(10);
+        let sessions = Vec::from_iter(rig.wire.sessions().map(|(side, _, _, ends)| (side, ends)));
+        for (side, ends) in sessions.into_iter().filter(|_| is_there) {
+            let theirs = match ends {
+                Ends::V4 { own, router } => Ends::V4 { own: router, router: own },
+                Ends::V6 { own, router } => Ends::V6 { own: router, router: own },
+            };
+            let (_, ether_type, payload) = theirs.answer(ROUTER, ROUTER, ends.own());
+            rig.node.handle(rig.now, &LinkFrame { side, source: ROUTER, ether_type, payload });
+        }
+        senders.iter().for_each(|&hop| rig.node.note_sender(rig.now, hop));
+        rig.node.check_links(rig.now, 1450, Some(RouterLoss::MOST), false, Load::Normal);
+    }
+    rig.node.forwarding(rig.now, true)
+}
+
+/// Whether each side has a router, and whether one is in doubt.
+fn verdict(forwarding: Forwarding) -> (bool, bool) {
+    (forwarding.on_each_side, forwarding.is_doubtful)
+}
+
+fn without_bfd(mut rig: Rig) -> Rig {
+    carry(&mut rig, 2000, true, &[]);
+    rig.is_cut = true;
+    rig
+}
+
+#[test]
+fn a_router_without_bfd_is_lost_only_once_its_packets_stop_too_and_is_back_with_them() {
+    let mut rig = without_bfd(Rig::new());
+    assert_eq!(verdict(carry(&mut rig, 300, true, &[0, 1])), (true, false));
+    assert_eq!(verdict(carry(&mut rig, 5000, true, &[0, 1])), (true, false));
+    assert!(rig.node.sessions().iter().all(|it| !it.up && it.serves(it.side)));
+    assert_eq!(verdict(carry(&mut rig, 200, true, &[0])), (true, true));
+    assert_eq!(verdict(carry(&mut rig, 800, true, &[0])), (false, false));
+    carry(&mut rig, 3000, false, &[]);
+    assert_eq!(verdict(carry(&mut rig, 20, true, &[0, 1])), (true, false));
+}
+
+#[test]
+fn packets_that_were_on_their_way_or_that_cannot_be_answered_keep_no_router() {
+    let mut rig = without_bfd(Rig::new());
+    assert!(!carry(&mut rig, 120, true, &[0, 1]).on_each_side);
+    assert!(!carry(&mut rig, 1100, false, &[0, 1]).on_each_side);
+}
+
+#[test]
+fn a_router_that_has_turned_bfd_off_is_not_lost_while_it_answers() {
+    let mut rig = without_bfd(Rig::new());
+    let (.., seen) = rig.sent.iter().rev().find_map(|(.., payload)| Control::parse_ip(payload)).unwrap();
+    for side in [Side::Inside, Side::Outside] {
+        let your_discriminator = rig.hops[side as usize].discriminator;
+        rig.send_bfd(side, ROUTER, &Control { state: State::AdminDown, your_discriminator, ..seen });
+    }
+    assert_eq!(verdict(carry(&mut rig, 5000, true, &[])), (true, true));
+    assert_eq!(verdict(carry(&mut rig, 20, true, &[0, 1])), (true, false));
+    assert_eq!(rig.node.bfd_warnings(rig.now).filter(|it| it.contains("AdminDown")).count(), 2);
+    // It has been restarted, and has no routes yet.
+    assert_eq!(verdict(carry(&mut rig, 2000, false, &[])), (false, false));
+    assert_eq!(verdict(carry(&mut rig, 100, true, &[])), (false, false));
+}
+
+#[test]
+fn packets_to_a_peer_count_but_are_not_told_again() {
+    let [mut busy, mut idle] = [Rig::new(), Rig::new()].map(without_bfd);
+    let senders = carry(&mut busy, 500, true, &[0, 1]).senders;
+    assert!(!carry(&mut idle, 500, true, &[]).on_each_side);
+    for (tag, expected) in senders.into_iter().zip([false, true]) {
+        idle.node.note_peers_sender(idle.now, tag);
+        let forwarding = carry(&mut idle, 10, true, &[]);
+        assert_eq!((forwarding.on_each_side, forwarding.senders), (expected, vec![]));
+    }
+}
+
+#[test]
+fn each_family_and_each_router_is_lost_by_itself() {
+    let cut = |side, route: &str| Cut::Routes(side, [route.parse().unwrap()].into_iter().collect());
+    let mut rig = without_bfd(with_ipv6());
+    let forwarding = carry(&mut rig, 500, true, &[0, 2, 3]);
+    assert_eq!((forwarding.on_each_side, forwarding.lost), (true, vec![cut(Side::Outside, "0.0.0.0/0")]));
+    assert!(!rig.node.forwarding(rig.now, false).on_each_side, "IPv6 is of no use to this function");
+
+    let mut rig = Rig::with(|wire| {
+        wire.inside.routers[0].routes = vec!["100.64.0.0/10".parse().unwrap()];
+        for n in 1..=2 {
+            let (address, routes) =
+                ([203, 0, 113, 1 + n].into(), vec![format!("10.{n}.0.0/16").parse().unwrap()]);
+            wire.inside.routers.push(Router { address, routes, ..wire.inside.routers[0].clone() });
+        }
+    });
+    carry(&mut rig, 2000, true, &[1]);
+    assert_eq!(rig.node.lost_routes(), [cut(Side::Inside, "10.2.0.0/16")]);
+}
+
+#[test]
+fn a_worker_names_the_router_and_the_family_of_packets_that_come_without_bfd_on_any_wire() {
+    let wire = with_ipv6().wire;
+    let control = Session::new(9, MILLISECOND, 3).poll(Duration::ZERO).unwrap();
+    let to_ip = |to| control.to_ip([198, 19, 0, 1].into(), to, 49_152).to_vec();
+    let packets = [
+        (ethernet::IPV4, to_ip([198, 18, 0, 1].into()), vec![1]),
+        (ethernet::IPV4, to_ip(wire.outside.address), vec![]),
+        (ethernet::IPV6, control.to_ipv6(ROUTER_IPV6, "2001:db9::1".parse().unwrap(), 49_152), vec![3]),
+    ];
+    for ((ether_type, packet, expected), is_bare) in packets.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut ingress = Ingress::new(&wire);
+        ingress.set_next_hops(&[NextHop { mac: Some(ROUTER), up: false, discriminator: 1 }; 4]);
+        let link = ethernet::header(crate::mac_for(wire.outside.address), ROUTER, *ether_type);
+        let mut datagram = [&vxlan::header(wire.outside.vni.unwrap())[..], &link, packet].concat();
+        if is_bare {
+            let frame = (wire.interface_number(Side::Outside), &datagram[vxlan::HEADER_LEN..]);
+            ingress.packets_in_frames([frame].into_iter(), drop);
+        } else {
+            let (from, datagrams) = (wire.outside.routers[0].tunnel.unwrap(), datagram.chunks_mut(2048));
+            ingress.packets([keel_io::Train { from, stamp: Duration::ZERO, datagrams }].into_iter(), drop);
+        }
+        assert_eq!(&Vec::from_iter(ingress.take_senders(crate::now())), expected, "{is_bare}");
+    }
+}
+
 const OWN_IPV6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 1, 0, 0, 0, 10);
 const ROUTER_IPV6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 1, 0, 0, 0, 1);
 
@@ -467,7 +591,8 @@ fn a_router_is_found_by_neighbour_discovery_and_then_may_ask_from_its_link_local
 
 #[test]
 fn a_session_in_ipv6_alone_gives_a_side_no_router() {
-    let all_up = with_ipv6().node.sessions().into_iter().map(|it| crate::Bfd { up: true, ..it });
+    let all_up =
+        with_ipv6().node.sessions().into_iter().map(|it| crate::Bfd { up: true, is_lost: false, ..it });
     let serving: Vec<_> =
         all_up.filter(|it| it.serves(Side::Inside)).map(|it| (it.side, it.router.is_ipv4())).collect();
     assert_eq!(serving, [(Side::Inside, true)]);

@@ -4,7 +4,7 @@
 //! The third is a partition in which the far side stays in the routes. Unless its beacons say that
 //! it has left them, that looks just like a crash, and is only *suspected*. The first heartbeat to come from there says which it was.
 //! So does a peer that turns out to be alive behind a relay. Steering makes no difference: some addresses are never steered, and the
-//! routes to the others may go stale in a partition.
+//! routes to the others may go stale in a partition. A router with no BFD that sends nothing is suspected too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,7 +54,8 @@ impl Control {
             if !view.ready && view.hears.is_empty() {
                 absence.from = absence.until;
             }
-            let is_routed_apart = view.ready && !view.unrouted && !view.hears.contains(self.me.node);
+            let draws_packets = view.ready && (!view.unrouted || !view.senders.is_empty());
+            let is_routed_apart = draws_packets && !view.hears.contains(self.me.node);
             if is_routed_apart && absence.is_long() {
                 absence.routed_at = Some(now);
             }
@@ -77,7 +78,9 @@ impl Control {
                 && !lost.contains(&it.member.node)
         });
         let relayed: Vec<_> = relayed.map(|it| it.member).collect();
-        let Cuts { of_routes, absences, told, .. } = &mut self.cuts;
+        let mut cuts = if self.makes_do() { &self.forwarding.lost } else { &self.cuts.of_routes }.clone();
+        let is_doubtful = !doubted.is_empty() || self.forwarding.is_doubtful && !self.has_exits();
+        let Cuts { absences, told, .. } = &mut self.cuts;
         // A relay may lead to a peer before its own first heartbeat is here. If none comes, the peer was cut off, and was not dead.
         let is_awaited = |it: &Absence| now.since(it.until) < SHORTEST_OUTAGE;
         for (peer, absence) in absences.iter_mut() {
@@ -85,10 +88,9 @@ impl Control {
                 absence.routed_at = Some(now);
             }
         }
-        let mut cuts = of_routes.clone();
         cuts.extend((!stopped.is_empty()).then(|| Cut::Shards(stopped.into())));
         cuts.extend(absences.values().any(|it| it.routed_at.is_some()).then_some(Cut::Partition));
-        cuts.extend((!doubted.is_empty()).then_some(Cut::Suspected));
+        cuts.extend(is_doubtful.then_some(Cut::Suspected));
         absences.retain(|_, it| it.until == now || it.routed_at.is_none() && is_awaited(it));
         for absence in absences.values_mut() {
             absence.routed_at.take_if(|&mut at| now.since(at) >= SHORTEST_OUTAGE);

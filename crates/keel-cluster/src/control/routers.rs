@@ -1,6 +1,6 @@
 //! What a node and its peers tell each other of their links to the routers.
 
-use keel_state::Time;
+use keel_state::{Cut, Time};
 use tracing::warn;
 
 use super::{Action, Control, Routers};
@@ -10,7 +10,39 @@ use crate::{Command, RouterLoss, Traffic};
 /// A fault that all nodes share shows at all of them at once, so older news than this would make it seem one node's own.
 const FRESH_BEATS: u32 = 3;
 
+/// What a node's routers carry, in either family. One whose BFD is down is lost only if its packets have stopped too.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Forwarding {
+    /// Whether each side has one that is not lost.
+    pub on_each_side: bool,
+    /// What lies only behind those that are.
+    pub lost: Vec<Cut>,
+    /// Whether one that is needed has no BFD, and sends nothing at the moment.
+    pub is_doubtful: bool,
+    /// Those without BFD that have just sent this node packets, each by a hash of where it leads.
+    pub senders: Vec<u32>,
+}
+
 impl Control {
+    /// Takes in what the routers carry.
+    pub fn set_forwarding(&mut self, new: Forwarding) {
+        let old = &self.forwarding;
+        if (old.on_each_side, &old.lost, old.is_doubtful) != (new.on_each_side, &new.lost, new.is_doubtful) {
+            self.plan_at = Time::default();
+        }
+        self.forwarding = new;
+    }
+
+    /// The [senders](Forwarding::senders) that peers have told of, and when.
+    pub fn peers_senders(&self) -> impl Iterator<Item = (Time, u32)> {
+        self.detector.in_contact().flat_map(|peer| peer.view.senders.iter().map(|&tag| (peer.heard_at, tag)))
+    }
+
+    /// Whether its packets go by its own routers though BFD is not up with all that it needs, since no peer does better.
+    pub(super) fn makes_do(&self) -> bool {
+        self.routers != Routers::Up && !self.has_exits() && self.forwarding.on_each_side
+    }
+
     /// Takes in the state of BFD with the routers.
     pub fn set_routers(&mut self, routers: Routers) {
         if std::mem::replace(&mut self.routers, routers) != routers && routers == Routers::Lost {
@@ -39,7 +71,8 @@ impl Control {
 
     /// Tells the workers whether their shards' packets have a way in and a way out.
     pub(super) fn review_routes(&mut self) {
-        let is_routed = !self.is_withdrawn() && (self.routers == Routers::Up || self.has_exits());
+        let is_routed =
+            !self.is_withdrawn() && (self.routers == Routers::Up || self.has_exits() || self.makes_do());
         if std::mem::replace(&mut self.is_routed, is_routed) != is_routed {
             self.actions.push_back(Action::Worker(Command::Routed(is_routed)));
         }

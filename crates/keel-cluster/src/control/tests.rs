@@ -5,7 +5,7 @@ use keel_state::{
     Entry, Epoch, Member, NodeId, PastEpoch, Report, ShardId, Sizing, Standing, TableSize, Time,
 };
 
-use super::beats::STRANDED_IN_HEARTBEAT;
+use super::beats::{SENDERS_IN_HEARTBEAT, STRANDED_IN_HEARTBEAT};
 use super::catch_up::MEMBERS_IN_HEARTBEAT;
 use super::reach::{PORTS_IN_HEARTBEAT, weigh};
 use super::{Action, Control};
@@ -122,6 +122,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         ],
         rival: weigh((2048..4096).map(ShardId)),
         has_recovered: true,
+        senders: vec![u32::MAX; SENDERS_IN_HEARTBEAT],
     };
     let mut heartbeat = Heartbeat {
         formats: keel_state::Formats::RUNTIME,

@@ -94,6 +94,9 @@ pub(crate) struct View {
     pub rival: Option<Weight>,
     /// None of the shards that it owns waits for the holders of a past epoch.
     pub has_recovered: bool,
+    /// Some of its [routers that send packets without BFD](crate::Forwarding::senders).
+    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
+    pub senders: Vec<u32>,
 }
 
 impl View {

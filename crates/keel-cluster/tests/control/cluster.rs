@@ -58,6 +58,8 @@ pub struct Cluster {
     pub for_workers: Vec<(usize, Action)>,
     /// Each list of cuts that a node has given its workers, in order.
     pub cuts: Vec<(usize, Vec<Cut>)>,
+    /// The nodes that have last told their workers that packets have no way in or out.
+    pub unrouted: BTreeSet<usize>,
     /// The evictions that etcd has noted.
     pub failovers: BTreeSet<Failover>,
 }
@@ -121,6 +123,7 @@ impl Cluster {
             dead: Vec::new(),
             for_workers: Vec::new(),
             cuts: Vec::new(),
+            unrouted: BTreeSet::new(),
             failovers: BTreeSet::new(),
         };
         cluster.nodes =
@@ -225,6 +228,8 @@ impl Cluster {
             }
             Action::Worker(Command::Adopt(shard, entry)) => self.report(node, shard, &entry),
             Action::Worker(Command::Cuts(cuts)) => self.cuts.push((node, cuts)),
+            Action::Worker(Command::Routed(true)) => _ = self.unrouted.remove(&node),
+            Action::Worker(Command::Routed(false)) => _ = self.unrouted.insert(node),
             Action::Place(layout) if !self.placement_is_slow => {
                 self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))
             }

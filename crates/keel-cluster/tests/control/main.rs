@@ -6,6 +6,7 @@ mod cluster;
 mod engines;
 mod exposure;
 mod failover_count;
+mod forwarding;
 mod load;
 mod mass_failure;
 mod partition;

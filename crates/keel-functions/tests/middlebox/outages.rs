@@ -196,33 +196,18 @@ fn a_far_end_that_could_open_a_flow_goes_on_with_its_suspended_one() {
     }
 }
 
+/// A limit: its stream may have been lost in the direction that was cut, and that looks the same.
 #[test]
-#[should_panic = "its far end is let in"]
-fn open_bug_an_idle_flow_stays_shut_after_the_routers_only_seemed_lost() {
-    let mut rig = Rig::new("");
-    let idle = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
-    rig.pair.owner_mut().set_routed(false);
-    for _ in 0..4000 {
-        let busy = rig.outbound(&from_port(1)).unwrap();
-        rig.inbound(&udp(SERVER, busy)).unwrap();
-        rig.wait(0.1);
+fn a_flow_that_was_silent_in_a_one_way_partition_lets_its_far_end_in_for_one_timeout() {
+    for (seconds, is_let_in) in [(295, true), (305, false)] {
+        let mut rig = Rig::new("");
+        let silent = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        rig.pair.set_cuts(&[Cut::Partition, Cut::Suspected]);
+        wait_in_steps(&mut rig, 400);
+        rig.pair.set_cuts(&[]);
+        wait_in_steps(&mut rig, seconds);
+        assert_eq!(rig.inbound(&udp(SERVER, silent)).is_ok(), is_let_in, "after {seconds} s");
     }
-    rig.pair.owner_mut().set_routed(true);
-    rig.wait(0.1);
-    assert!(rig.inbound(&udp(SERVER, idle)).is_err(), "its far end is let in");
-}
-
-/// The router is away for longer than the timeout, and then forwards again before its BFD over IPv4 is back.
-#[test]
-#[should_panic = "the stream is still shut"]
-fn open_bug_a_stream_goes_on_when_its_router_returns_in_part() {
-    let mut rig = Rig::new("");
-    let stream = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
-    rig.pair.owner_mut().set_routed(false);
-    wait_in_steps(&mut rig, 400);
-    let busy = rig.outbound(&from_port(1)).unwrap();
-    rig.inbound(&udp(SERVER, busy)).unwrap();
-    assert_eq!(rig.inbound(&udp(SERVER, stream)), Ok(CLIENT), "the stream is still shut");
 }
 
 #[test]

@@ -289,7 +289,7 @@ pub struct Evidence {
     pub copies: Vec<Liveness>,
     /// What it has of each shard, kept copies included. The same are missing.
     pub shards: Vec<ShardCopy>,
-    /// For each side, whether BFD is up with any router, which then sends it traffic.
+    /// For each side, whether any router sends it IPv4: one with which BFD is up, or that goes on without.
     pub bfd_up: [bool; 2],
     /// For each side, whether any router answers BFD or ARP, and so can be sent traffic.
     pub router_answers: [bool; 2],

@@ -66,7 +66,9 @@ pub(super) enum Cause {
     LogStopped(String),
     #[error("no {1} router answers their owner {0}, by BFD or ARP; check that link")]
     NoRouter(String, &'static str),
-    #[error("no node has BFD up with an {0} router, so none is sent any traffic; check BFD on the routers")]
+    #[error(
+        "no node has BFD up over IPv4 with an {0} router, and none is sent any IPv4; check BFD on the routers"
+    )]
     NotRouted(&'static str),
     #[error(
         "the routers send some of their flows to {0}, from where no node reaches their owners; \

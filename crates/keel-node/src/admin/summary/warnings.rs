@@ -134,8 +134,12 @@ impl Answers<'_> {
         let of_nodes = [self.own_words(detail), slow, self.kernel_drops(detail)];
         of_nodes.into_iter().flatten().for_each(|warning| warn(true, warning));
         self.path_warnings(detail).into_iter().for_each(|warning| warn(true, warning));
-        let unrouted = nodes(&|answer| answer.view.serving && !answer.view.routers_down.is_empty());
-        warn(!unrouted.is_empty(), format!("BFD is down between a router and {unrouted}"));
+        for (family, is_ipv4) in [("IPv4", true), ("IPv6", false)] {
+            let unrouted = nodes(&|answer| {
+                answer.view.serving && answer.view.routers_down.iter().any(|it| it.is_ipv4() == is_ipv4)
+            });
+            warn(!unrouted.is_empty(), format!("BFD is down between a router and {unrouted}, over {family}"));
+        }
         super::timers::timer_warnings(self.answers).for_each(|warning| warn(true, warning));
         let resting = shards(&|shard, entry| {
             matches!(self.standing(shard, entry.owner), Some(Standing::Owner { resting: true, .. }))

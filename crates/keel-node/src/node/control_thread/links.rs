@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ipnet::IpNet;
-use keel_cluster::{Control, Routers};
+use keel_cluster::{Control, Forwarding, Routers};
 use keel_state::Time;
 use tracing::error;
 
@@ -23,6 +23,11 @@ pub(super) struct Links {
     inside_routes: Vec<IpNet>,
     /// Set if the policy has subscribers that those leave out. `keel apply` refuses that, but a node can register just after it has looked.
     missing_route: Option<String>,
+    has_ipv6_flows: bool,
+}
+
+fn has_ipv6_flows(plan: &dyn Plan) -> bool {
+    plan.subscriber_prefixes().iter().any(|it| it.addr().is_ipv6())
 }
 
 impl Links {
@@ -36,6 +41,7 @@ impl Links {
             gauge: LoadGauge::new(&config.wire),
             inside_routes: config.wire.inside_routes(),
             missing_route: None,
+            has_ipv6_flows: has_ipv6_flows(&*config.plan),
         }
     }
 
@@ -45,7 +51,7 @@ impl Links {
         if let Some(words) = missing.as_ref().filter(|_| missing != self.missing_route) {
             error!("{words}; until then it gives up its shards");
         }
-        self.missing_route = missing;
+        (self.missing_route, self.has_ipv6_flows) = (missing, has_ipv6_flows(plan));
     }
 
     pub fn run(
@@ -65,9 +71,14 @@ impl Links {
                 neighbours.are_sound(),
             );
             control.set_router_traffic(self.gauge.traffic());
+            control.peers_senders().for_each(|(at, tag)| neighbours.note_peers_sender(at, tag));
             let usual = control.usual_router_loss(now);
             control.set_router_loss(neighbours.check_links(now, self.echo_len, usual, is_overloaded, load));
             control.set_lost_routes(neighbours.lost_routes());
+            control.set_forwarding(match self.missing_route {
+                Some(_) => Forwarding::default(),
+                None => neighbours.forwarding(now, self.has_ipv6_flows),
+            });
         }
         neighbours.take_beacons().for_each(|(from, beacon)| control.handle_beacon(now, from, beacon));
         control.set_routers(if self.missing_route.is_some() {
@@ -82,6 +93,10 @@ impl Links {
     }
 
     pub fn warnings(&self, neighbours: &Neighbours) -> Vec<String> {
-        neighbours.link_warnings().chain(self.missing_route.clone()).collect()
+        neighbours
+            .link_warnings()
+            .chain(neighbours.bfd_warnings(crate::now()))
+            .chain(self.missing_route.clone())
+            .collect()
     }
 }

@@ -329,6 +329,7 @@ impl ControlThread {
             }
             News::Paths(report) => self.control.handle_path_report(now, &report),
             News::Frame(frame) => self.neighbours.handle(now, &frame),
+            News::Sender(at, hop) => self.neighbours.note_sender(at, hop),
         }
     }
 

@@ -11,6 +11,8 @@ pub(in crate::node) enum News {
     Paths(PathReport),
     /// ARP or BFD that came to the worker's socket.
     Frame(LinkFrame),
+    /// A packet came then from this next hop, whose BFD is down.
+    Sender(keel_state::Time, usize),
 }
 
 /// Never waits, and returns false if there is no room.

@@ -126,6 +126,9 @@ impl Io for Sockets {
                 self.link_frames.admits(arrived, &frame) && (self.tell_control_thread)(News::Frame(frame));
             self.tally.add(Counter::DropMisdirected, usize::from(!passed_on));
         });
+        for hop in self.ingress.take_senders(arrived) {
+            (self.tell_control_thread)(News::Sender(arrived, hop));
+        }
         items.extend(passed.iter_mut().map(|(side, buffer)| (*side, buffer.into())));
         Read { rejected: frames - items.len(), items, arrived, more }
     }

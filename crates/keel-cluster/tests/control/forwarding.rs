@@ -1,0 +1,49 @@
+//! Routers that go on forwarding without BFD.
+
+use keel_cluster::{Forwarding, Routers};
+use keel_state::{Cut, Side};
+
+use crate::cluster::Cluster;
+
+fn without_bfd(cluster: &mut Cluster, forwarding: &Forwarding) {
+    for node in &mut cluster.nodes {
+        node.set_routers(Routers::Lost);
+        node.set_forwarding(forwarding.clone());
+    }
+    cluster.run(100);
+}
+
+#[test]
+fn workers_are_told_of_what_has_stopped_and_not_of_bfd() {
+    let mut cluster = Cluster::new(3, 2, 12);
+    let ipv4 = Cut::Routes(Side::Outside, ["0.0.0.0/0".parse().unwrap()].into_iter().collect());
+    let all = Forwarding { on_each_side: true, ..Forwarding::default() };
+    for (forwarding, unrouted, cuts) in [
+        (Forwarding { lost: vec![ipv4.clone()], ..all.clone() }, 0, vec![ipv4]),
+        (Forwarding { is_doubtful: true, ..all.clone() }, 0, vec![Cut::Suspected]),
+        (Forwarding::default(), 3, vec![]),
+        (all, 0, vec![]),
+    ] {
+        without_bfd(&mut cluster, &forwarding);
+        assert_eq!((cluster.unrouted.len(), &cluster.cuts.last().unwrap().1), (unrouted, &cuts));
+    }
+}
+
+#[test]
+fn peers_hear_of_the_routers_that_send_to_one_node() {
+    let mut cluster = Cluster::new(3, 2, 12);
+    without_bfd(&mut cluster, &Forwarding::default());
+    cluster.nodes[0].set_forwarding(Forwarding { senders: vec![7], ..Forwarding::default() });
+    cluster.run(20);
+    let heard = cluster.nodes.iter().map(|it| Vec::from_iter(it.peers_senders().map(|(_, tag)| tag)));
+    assert_eq!(Vec::from_iter(heard), [vec![], vec![7], vec![7]]);
+}
+
+#[test]
+fn a_dead_node_is_replaced_while_no_node_has_bfd() {
+    let mut cluster = Cluster::new(4, 2, 12);
+    without_bfd(&mut cluster, &Forwarding { on_each_side: true, ..Forwarding::default() });
+    cluster.dead = vec![3];
+    cluster.run(300);
+    assert!(cluster.map.iter().flatten().flat_map(|it| it.holders()).all(|it| it.node.index() != 3));
+}
