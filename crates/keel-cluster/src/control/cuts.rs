@@ -3,7 +3,8 @@
 //! One is a router that the cluster has lost, and another a shard that has stopped, and so passes on no hairpin.
 //! The third is a partition in which the far side stays in the routes. Unless its beacons say that
 //! it has left them, that looks just like a crash, and is only *suspected*. The first heartbeat to come from there says which it was.
-//! So does a peer that turns out to be alive behind a relay. Steering makes no difference: some addresses are never steered, and the
+//! So does a peer that turns out to be alive behind a relay, unless those who hear it say that it was only paused or alone.
+//! Steering makes no difference: some addresses are never steered, and the
 //! routes to the others may go stale in a partition. A router with no BFD that sends nothing is suspected too.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +13,7 @@ use keel_state::{Cut, Entry, Member, NodeId, SHORTEST_OUTAGE, ShardId, Time};
 
 use super::{Action, Control};
 use crate::Command;
-use crate::heartbeat::View;
+use crate::heartbeat::{NodeSet, View};
 
 /// A time in which a lost peer may have been in the routes.
 struct Absence {
@@ -20,11 +21,20 @@ struct Absence {
     until: Time,
     /// When it last said that it was, or came back by a relay and could not say. It may have died since, so this lapses.
     routed_at: Option<Time>,
+    /// Whether a heartbeat has shown it in the routes without this node, however briefly.
+    was_apart: bool,
+    /// When this node learnt that it had not been, from it or from another.
+    excused_at: Option<Time>,
 }
 
 impl Absence {
     fn is_long(&self) -> bool {
         self.until.since(self.from) >= SHORTEST_OUTAGE
+    }
+
+    /// An excuse does not cover an absence that goes on long after it.
+    fn is_excused(&self) -> bool {
+        !self.was_apart && self.excused_at.is_some_and(|at| self.until.since(at) < SHORTEST_OUTAGE)
     }
 }
 
@@ -37,6 +47,13 @@ pub(super) struct Cuts {
     told: Vec<Cut>,
     /// What this node [says](View::has_recovered) of itself.
     pub has_recovered: bool,
+}
+
+impl Cuts {
+    /// See [`View::excused`].
+    pub fn excused(&self) -> NodeSet {
+        self.absences.iter().filter(|(_, it)| it.is_excused()).map(|(peer, _)| peer.node).collect()
+    }
 }
 
 impl Control {
@@ -59,6 +76,11 @@ impl Control {
             if is_routed_apart && absence.is_long() {
                 absence.routed_at = Some(now);
             }
+            absence.was_apart |= is_routed_apart;
+            absence.excused_at = Some(now);
+        }
+        for (_, absence) in self.cuts.absences.iter_mut().filter(|(it, _)| view.excused.contains(it.node)) {
+            absence.excused_at.get_or_insert(now);
         }
     }
 
@@ -67,7 +89,8 @@ impl Control {
         let missed = if self.is_routed { lost } else { &BTreeSet::new() };
         let doubted = self.may_draw_packets(now, missed);
         for &peer in &doubted {
-            let begun = Absence { from: now, until: now, routed_at: None };
+            let begun =
+                Absence { from: now, until: now, routed_at: None, was_apart: false, excused_at: None };
             self.cuts.absences.entry(peer).or_insert(begun).until = now;
         }
         self.cuts.has_recovered = self.reconciler(now).has_recovered();
@@ -84,7 +107,7 @@ impl Control {
         // A relay may lead to a peer before its own first heartbeat is here. If none comes, the peer was cut off, and was not dead.
         let is_awaited = |it: &Absence| now.since(it.until) < SHORTEST_OUTAGE;
         for (peer, absence) in absences.iter_mut() {
-            if relayed.contains(peer) && absence.is_long() && !is_awaited(absence) {
+            if relayed.contains(peer) && absence.is_long() && !is_awaited(absence) && !absence.is_excused() {
                 absence.routed_at = Some(now);
             }
         }

@@ -122,6 +122,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         ],
         rival: weigh((2048..4096).map(ShardId)),
         has_recovered: true,
+        excused: all(),
         senders: vec![u32::MAX; SENDERS_IN_HEARTBEAT],
     };
     let mut heartbeat = Heartbeat {

@@ -9,7 +9,7 @@ use keel_cluster::{
     Settings,
 };
 use keel_state::testing::member;
-use keel_state::{Cut, Entry, Report, ShardId, Standing, Time};
+use keel_state::{Cut, Entry, Formats, Report, ShardId, Standing, Time};
 
 /// Of each node's one worker, in packets a second.
 pub const CAPACITY: u32 = 1000;
@@ -139,6 +139,13 @@ impl Cluster {
 
     pub fn registration(&self, node: usize) -> Registration {
         Registration { zone: self.zones.map(|zones| (node % zones).to_string()), ..registration(node) }
+    }
+
+    /// A node starts in the oldest format.
+    pub fn in_newest_format(mut self) -> Self {
+        self.nodes.iter_mut().for_each(|it| it.handle_formats(Formats::only(Formats::RUNTIME.newest)));
+        self.run(500);
+        self
     }
 
     pub fn add_node(&mut self) {

@@ -31,7 +31,7 @@ fn workers_are_told_of_what_has_stopped_and_not_of_bfd() {
 
 #[test]
 fn peers_hear_of_the_routers_that_send_to_one_node() {
-    let mut cluster = Cluster::new(3, 2, 12);
+    let mut cluster = Cluster::new(3, 2, 12).in_newest_format();
     without_bfd(&mut cluster, &Forwarding::default());
     cluster.nodes[0].set_forwarding(Forwarding { senders: vec![7], ..Forwarding::default() });
     cluster.run(20);

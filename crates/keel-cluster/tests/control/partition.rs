@@ -822,7 +822,8 @@ fn sides_that_both_stay_in_the_routes_suspect_that_and_know_it_once_they_meet() 
 #[test]
 fn they_know_it_too_under_steering_and_if_only_one_link_is_mended() {
     for (nodes, is_steered) in [(4, true), (4, false), (24, false)] {
-        let (mut cluster, all) = (Cluster::new(nodes, 2, 6 * nodes), Vec::from_iter(0..nodes));
+        let (mut cluster, all) =
+            (Cluster::new(nodes, 2, 6 * nodes).in_newest_format(), Vec::from_iter(0..nodes));
         match is_steered {
             true => cluster.nodes.iter_mut().for_each(|node| node.set_steered()),
             false => cluster.without_beacons.clone_from(&all),
@@ -876,15 +877,17 @@ fn a_node_that_was_alone_is_not_taken_for_a_side_as_it_returns() {
     assert_eq!(have_known_of_partition(&cluster), []);
 }
 
+/// In the second case the only relay that node 0 hears has the news at second hand.
 #[test]
-#[should_panic = "a pause was taken for a partition"]
-fn open_bug_a_paused_node_that_resumes_behind_a_relay_was_in_no_partition() {
-    let mut cluster = Cluster::new(5, 2, 30);
-    cluster.stalled = vec![3, 4];
-    cluster.run(3000);
-    (cluster.stalled, cluster.broken) = (vec![4], vec![[0, 3]]);
-    cluster.run(3000);
-    assert_eq!(have_known_of_partition(&cluster), [], "a pause was taken for a partition");
+fn a_paused_node_that_resumes_behind_a_relay_was_in_no_partition() {
+    for broken in [vec![[0, 3]], vec![[0, 3], [0, 2], [1, 3]]] {
+        let mut cluster = Cluster::new(5, 2, 30).in_newest_format();
+        cluster.stalled = vec![3, 4];
+        cluster.run(3000);
+        (cluster.stalled, cluster.broken) = (vec![4], broken.clone());
+        cluster.run(3000);
+        assert_eq!(have_known_of_partition(&cluster), [], "a pause was taken for a partition: {broken:?}");
+    }
 }
 
 #[test]
