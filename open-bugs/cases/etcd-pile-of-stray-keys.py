@@ -1,7 +1,7 @@
-"""etcd has 400,000 keys under the cluster's prefix that no release writes, such as the notes of failovers from before 0.1.0.
+"""etcd has very many keys under the cluster's prefix that no release writes, such as the notes of failovers from before 0.1.0.
 
 A node that restarts should join all the same. It reads the whole prefix in one request, which must end within a second.
-The control has 1,000.
+How many that takes depends on the machine, so keys are added until `etcdctl` cannot read them in that time either. The control has 1,000.
 """
 import base64
 import http.client
@@ -15,6 +15,7 @@ from pathlib import Path
 from lab import FOLDER, NAME, Lab, verdict
 
 KEYS_IN_A_TRANSACTION = 125
+READ_ALL = "etcdctl --endpoints 192.0.2.10:2379 --command-timeout 1500ms get --prefix /keel/keel/ -w protobuf 2>&1 >/dev/null || true"
 
 
 def put(number):
@@ -23,7 +24,6 @@ def put(number):
 
 
 def case(control):
-    keys = 1000 if control else 400_000
     with Lab(3) as lab:
         # Running nodes would read everything again after each transaction.
         for node in range(3):
@@ -34,7 +34,9 @@ def case(control):
         etcd.sock = lab.socket("admin", None, (socket.AF_INET, socket.SOCK_STREAM))
         etcd.sock.settimeout(20)
         etcd.sock.connect(("192.0.2.10", 2379))
-        for first in range(0, keys, KEYS_IN_A_TRANSACTION):
+        for first in range(0, 1000 if control else 5_000_000, KEYS_IN_A_TRANSACTION):
+            if first % 100_000 == 0 and "deadline exceeded" in lab.run("admin", READ_ALL) and first:
+                break
             etcd.request("POST", "/v3/kv/txn", json.dumps({"success": [put(first + it) for it in range(KEYS_IN_A_TRANSACTION)]}))
             etcd.getresponse().read()
         lab.do("start", 0)

@@ -5,13 +5,17 @@ import io
 import runpy
 import tempfile
 import time
+import types
 import unittest
 from pathlib import Path
 
 # Notes each start. A test whose name has "slow" in it takes a while, and one with "fails" fails the first time.
 PROGRAM = """#!/bin/sh
 cd "$(dirname "$0")"
+case $KEEL_TELL_KIND:$2 in 1:*timed*) echo "The test is of the kind Timed."; exit ;; esac
 echo "$2" >>starts
+mkdir -p "${KEEL_LAB_LOGS:-.}/lab" && echo said >"${KEEL_LAB_LOGS:-.}/lab/n0.log"
+case $2 in *timed*) mkdir timing && sleep 0.3 && rmdir timing || exit ;; esac
 case $2 in *ending*) echo "A lab ends." ;; esac
 case $2 in *wrong*) trap 'echo "Error: a flow was lost"; echo "Error: interrupted"; exit 1' TERM ;; esac
 case $2 in *waiting*) trap 'echo "Error: interrupted"; exit 1' TERM ;; esac
@@ -20,19 +24,28 @@ case $2 in *fails*) [ "$(grep -c "$2" starts)" -gt 1 ] ;; esac
 """
 
 
+def load():
+    return runpy.run_path(str(Path(__file__).parent.parent / "run-apart"))["Suite"].run.__globals__
+
+
 class RunApart(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.enterContext(contextlib.redirect_stdout(io.StringIO()))
+        self.program, self.logs, self.script = self.folder / "program", self.folder / "logs", load()
+        self.program.write_text(PROGRAM)
+        self.program.chmod(0o755)
+
+    def suite(self, tests, seconds=()):
+        kinds = {test: next((kind for kind in ("timed", "calm") if kind in test), "strict") for test in tests}
+        return self.script["Suite"](str(self.program), kinds, self.logs, dict(seconds))
+
     def play(self, tests, steal, **constants):
         """Returns the tests that failed, and how often each was void."""
-        suite_of = runpy.run_path(str(Path(__file__).parent.parent / "run-apart"))["Suite"]
-        with tempfile.TemporaryDirectory() as folder, contextlib.redirect_stdout(io.StringIO()):
-            program = Path(folder, "program")
-            program.write_text(PROGRAM)
-            program.chmod(0o755)
-            script = suite_of.run.__globals__
-            script.update(constants, seconds_stolen=lambda cpus: steal * len(cpus) * time.monotonic(), WINDOW_S=0.4)
-            suite = suite_of(str(program), tests)
-            suite.run()
-            self.assertEqual(len(Path(folder, "starts").read_text().split()), len(tests) + suite.voids.total())
+        self.script.update(constants, seconds_stolen=lambda cpus: steal * len(cpus) * time.monotonic(), WINDOW_S=0.4)
+        suite = self.suite(tests)
+        suite.run()
+        self.assertEqual(len((self.folder / "starts").read_text().split()), len(tests) + suite.voids.total())
         return list(suite.failures), dict(+suite.voids)
 
     def test_a_failure_stands_although_a_second_run_would_pass(self):
@@ -52,3 +65,28 @@ class RunApart(unittest.TestCase):
 
     def test_one_whose_error_is_the_interruption_is_void(self):
         self.assertEqual(self.play(["slow_waiting"], steal=1), ([], {"slow_waiting": 5}))
+
+    def test_timed_tests_run_one_at_a_time_though_there_is_room_for_more(self):
+        self.assertEqual(self.play(["timed_1", "timed_2", "timed_3"], steal=0, CPUS_FOR={"timed": 1}), ([], {}))
+
+    def test_timed_and_long_tests_start_first(self):
+        suite = self.suite(["calm", "short", "long", "timed"], {"calm": 90, "short": 5, "long": 50})
+        self.assertEqual(suite.waiting, ["timed", "long", "short", "calm"])
+
+    def test_only_the_logs_of_failures_are_kept(self):
+        self.play(["a::passes", "a::fails"], steal=0)
+        kept = sorted(str(path.relative_to(self.logs)) for path in self.logs.rglob("*") if path.is_file())
+        self.assertEqual(kept, ["a.fails/lab/n0.log", "a.fails/output.txt"])
+
+    def test_one_that_starts_no_lab_has_its_only_run_when_it_is_asked_for_its_kind(self):
+        kinds, failures = self.script["ask_for_kinds"](str(self.program), ["timed", "passes", "fails"], self.logs)
+        self.assertEqual((kinds, list(failures)), ({"timed": "timed"}, ["fails"]))
+
+    def test_a_host_that_is_busy_gets_no_more_than_half_of_a_large_machine_and_a_crowded_one_the_least(self):
+        self.script.update(CALM_BEFORE_MORE_S=0)
+        suite = self.suite(["test"])
+        for steal, least, most in [(0, 32, 999), (0.1, 16, 16), (0.3, 8, 8)]:
+            suite.running = [types.SimpleNamespace(test="test", sample_steal=lambda steal=steal: steal)]
+            for _ in range(20):
+                suite.follow_the_host()
+            self.assertTrue(least <= suite.budget <= most, (steal, suite.budget))

@@ -26,7 +26,9 @@ impl Settings {
     }
 
     /// The thread that sends heartbeats runs at every beat. A longer gap than this means that the whole node was stalled.
+    ///
+    /// It does not grow with a long failure timeout, or a stall that the timeout allows would be taken for a hung worker.
     pub fn stall(&self) -> Duration {
-        (2 * self.heartbeat).max(self.min_timeout / 2)
+        (2 * self.heartbeat).max((self.min_timeout / 2).min(Duration::from_millis(20)))
     }
 }

@@ -242,23 +242,41 @@ async fn a_zone_that_was_away_gets_the_next_event_and_those_that_it_missed() {
 }
 
 #[tokio::test]
-async fn events_stay_within_one_zone_only_while_no_disk_of_another_works() {
-    let mut cluster = Cluster::new("strict", "aaabbbbb").await;
-    (3..7).for_each(|node| cluster.break_disk(node));
-    for node in 0..3 {
-        assert!(cluster.store(node, 1..=1).await);
+async fn nothing_is_confirmed_within_one_zone_while_any_disk_of_another_works() {
+    for working in 3..8 {
+        let mut cluster = Cluster::new("strict", "aaabbbbb").await;
+        (3..8).filter(|&node| node != working).for_each(|node| cluster.break_disk(node));
+        for node in 0..3 {
+            assert!(cluster.store(node, 1..=1).await);
+            assert!(!cluster.warnings(node).contains("does not reach a second zone"));
+        }
+        let mut expected = [1, 1, 1, 0, 0, 0, 0, 0];
+        expected[working] = 3;
+        assert_eq!(cluster.counts(), expected);
     }
-    assert_eq!(cluster.counts(), [1, 1, 1, 0, 0, 0, 0, 3]);
-    cluster.break_disk(7);
-    assert!(cluster.store(0, 2..=2).await && cluster.store(7, 3..=3).await);
-    assert_eq!(cluster.counts().iter().sum::<usize>(), 3 + 4);
+}
+
+#[tokio::test]
+async fn with_no_such_disk_events_are_on_two_servers_and_warned_of_from_the_first_until_they_are_copied() {
+    let mut cluster = Cluster::new("one-zone", "aaabbbbb").await;
     let mut scrubber = cluster.scrubber(0);
     cluster.look(0, &mut scrubber).await;
-    assert!(cluster.warnings(0).contains("does not reach a second zone"));
+    (3..8).for_each(|node| cluster.break_disk(node));
+    for (node, number) in [(0, 2), (7, 3)] {
+        let before = cluster.counts();
+        assert!(cluster.store(node, number..=number).await);
+        let added = Vec::from_iter(cluster.counts().iter().zip(before).map(|(now, before)| now - before));
+        assert!(added.iter().sum::<usize>() == 2 && !added.contains(&2), "not on two servers: {added:?}");
+        assert!(cluster.warnings(node).contains("does not reach a second zone"));
+    }
+    cluster.look(0, &mut scrubber).await;
 
     (3..8).for_each(|node| fs::remove_file(cluster.folder(node)).unwrap());
+    let repaired_at = std::time::Instant::now();
     let in_other_zone = |cluster: &Cluster| Vec::from_iter((3..8).flat_map(|node| cluster.lines(node)));
     while in_other_zone(&cluster).is_empty() {
+        assert!(cluster.warnings(0).contains("does not reach a second zone"));
+        assert!(repaired_at.elapsed() < Duration::from_secs(30), "docs/logging.md allows no longer");
         assert!(cluster.store(0, 4..=4).await);
     }
     cluster.look(0, &mut scrubber).await;

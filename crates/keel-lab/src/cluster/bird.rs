@@ -13,7 +13,7 @@ use crate::system::Daemon;
 impl Cluster {
     /// The BIRD on a node's server, if there is one.
     pub fn bird_daemon(&self, node: usize) -> Option<Daemon> {
-        self.is_direct().then(|| self.site.daemon(&format!("{}-bird", node_name(node))))
+        self.is_direct().then(|| self.server_daemon(&format!("{}-bird", node_name(node))))
     }
 
     /// Starts that BIRD.

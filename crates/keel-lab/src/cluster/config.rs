@@ -16,6 +16,15 @@ use crate::addresses::{
 
 const KEY_FILE: &str = "key";
 const SHARDS_PER_NODE: usize = 6;
+/// A node gives up a peer after 3 s, and a router after six of the router's intervals. A router gives up a node after
+/// 60 of the node's, and a member of etcd its leader after five beats.
+const CALM_TIMERS: [&str; 5] = [
+    "cluster.failure_timeout_ms=3000",
+    "wire.bfd_min_rx_ms=500",
+    "wire.bfd_interval_ms=50",
+    "wire.bfd_multiplier=60",
+    "etcd.heartbeat_ms=400",
+];
 
 /// Where a node is.
 #[derive(Clone, Copy, Debug)]
@@ -77,6 +86,9 @@ pub(crate) fn write_configs(directory: &Path, spec: &Spec, hosts: &[Host], route
         }
         if spec.direct {
             config.insert("bgp".to_owned(), super::bird::section(directory, node).into());
+        }
+        if spec.calm {
+            CALM_TIMERS.iter().try_for_each(|timer| timer.parse::<Setting>()?.apply(&mut config))?;
         }
         let its_own = spec.node_settings.iter().filter(|(of, _)| *of == node).map(|(_, setting)| setting);
         its_own.chain(&spec.settings).try_for_each(|setting| setting.apply(&mut config))?;

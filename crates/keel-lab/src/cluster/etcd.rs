@@ -41,7 +41,7 @@ impl Cluster {
     /// The etcd member on a node's server, or the spare that waits there.
     pub fn etcd_daemon(&self, node: usize) -> Option<Daemon> {
         (self.manages_etcd() || self.etcd_hosts().contains(&node))
-            .then(|| self.site.daemon(&format!("{}-etcd", node_name(node))))
+            .then(|| self.server_daemon(&format!("{}-etcd", node_name(node))))
     }
 
     /// The node that hosts etcd's leader, once a member that the operator can reach claims to be it.
@@ -144,6 +144,8 @@ impl Cluster {
                 "--".into(),
             ]);
             words.extend(metrics);
+            // Its first election need not wait for the whole of a long timeout.
+            words.extend(self.site.is_calm().then(|| "--initial-election-tick-advance=true".to_owned()));
         } else {
             words.splice(program..program, self.etcd_guard());
         }

@@ -81,6 +81,10 @@ pub struct Spec {
     pub fencing: bool,
     /// Whether it has IPv6 too.
     pub ipv6: bool,
+    /// Whether the nodes, etcd and BFD wait for seconds before they give anyone up. Such a lab refuses every fault.
+    pub calm: bool,
+    /// The only CPUs for all that runs on the nodes' servers, or none.
+    pub server_cpus: Vec<usize>,
 }
 
 impl Spec {
@@ -105,6 +109,8 @@ impl Spec {
             manages_etcd: true,
             fencing: false,
             ipv6: false,
+            calm: false,
+            server_cpus: Vec::new(),
         })
     }
 
@@ -127,6 +133,7 @@ impl Spec {
         if let Some(node) = self.on_sockets.iter().find(|&node| node >= nodes) {
             bail!("--on-sockets {node} is out of range; the nodes are 0 to {}", nodes - 1);
         }
+        ensure!(self.manages_etcd || !self.calm, "a calm lab needs an etcd that Keel runs");
         addresses::check_pool(self.pool)
     }
 }
@@ -144,6 +151,8 @@ struct Manifest {
     manages_etcd: bool,
     #[serde(default)]
     ipv6: bool,
+    #[serde(default)]
+    server_cpus: Vec<usize>,
 }
 
 /// A handle on a cluster. Its state is all on the machine, so any process can open it.
@@ -170,6 +179,7 @@ impl Cluster {
             etcd_tls: spec.etcd_tls,
             manages_etcd: spec.manages_etcd,
             ipv6: spec.ipv6,
+            server_cpus: spec.server_cpus.clone(),
             nodes: spec.nodes,
             keel: spec.function.program(&spec.keel),
         };
@@ -181,6 +191,9 @@ impl Cluster {
         cluster.build_network(routers)?;
         if spec.wire != Wire::Vxlan {
             cluster.plug_interfaces()?;
+        }
+        if spec.calm {
+            site.forbid_faults()?;
         }
         fs::write(site.path(MANIFEST_FILE), serde_json::to_string(&cluster.manifest)?)?;
         Ok(cluster)
@@ -296,7 +309,11 @@ impl Cluster {
 
     /// A node's `keel node` process.
     pub fn node_daemon(&self, node: usize) -> Daemon {
-        self.site.daemon(&node_name(node))
+        self.server_daemon(&node_name(node))
+    }
+
+    fn server_daemon(&self, name: &str) -> Daemon {
+        self.site.daemon(name).on_cpus(&self.manifest.server_cpus)
     }
 
     /// A node's configuration.

@@ -114,6 +114,7 @@ impl<'a> Switch<'a> {
     /// Changes any number of links in one transaction. Cutting a node's links one after the other would
     /// give it a moment with some of them, which is a different fault.
     pub(crate) fn change(&self, edit: impl FnOnce(&mut Links)) -> Result<()> {
+        self.site.admit_fault()?;
         let path = self.site.path(LINKS_FILE);
         let file = File::open(&path)?;
         file.lock()?;

@@ -13,7 +13,7 @@ use nix::unistd::{Pid, gettid};
 
 use super::process::{Process, signal_all};
 use super::wait::Hopeless;
-use super::{Namespace, command, run};
+use super::{Namespace, Site, command, cpus, run};
 
 const LOG_TAIL_LINES: usize = 12;
 /// Runs a program, and again each time that it gives up, up to a limit. It outlives the command that started it, as the
@@ -33,14 +33,22 @@ done"#;
 /// A daemon of a lab, running or not. Its log and its process id are files in the lab's directory.
 #[derive(Clone, Debug)]
 pub struct Daemon {
+    site: Site,
     name: String,
     log_file: PathBuf,
     process_file: PathBuf,
+    cpus: Vec<usize>,
 }
 
 impl Daemon {
-    pub(super) fn new(name: &str, log_file: PathBuf, process_file: PathBuf) -> Self {
-        Self { name: name.into(), log_file, process_file }
+    pub(super) fn new(site: &Site, name: &str) -> Self {
+        let [log_file, process_file] = ["log", "process"].map(|kind| site.path(&format!("{name}.{kind}")));
+        Self { site: site.clone(), name: name.into(), log_file, process_file, cpus: Vec::new() }
+    }
+
+    /// It will be started on these CPUs. With none, it inherits those of its starter.
+    pub(crate) fn on_cpus(self, cpus: &[usize]) -> Self {
+        Self { cpus: cpus.to_vec(), ..self }
     }
 
     /// Starts a program and its arguments in `namespace`, with no tie to our terminal or our output.
@@ -82,7 +90,12 @@ impl Daemon {
         // `setsid` forks only if it leads a process group. Here it does not, so the id stays the daemon's.
         let mut setsid = command("setsid");
         setsid.args(words).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = namespace.enter(|| Ok(setsid.spawn()?))?;
+        let child = namespace.enter(|| {
+            if !self.cpus.is_empty() {
+                cpus::confine_to(&self.cpus)?;
+            }
+            Ok(setsid.spawn()?)
+        })?;
         let process = Process::find(child.id()).with_context(|| format!("{} is not in /proc", self.name))?;
         fs::write(&self.process_file, serde_json::to_string(&process)?)?;
         Ok(child)
@@ -121,12 +134,14 @@ impl Daemon {
 
     /// Asks it to end, and returns at once.
     pub(crate) fn terminate(&self) -> Result<()> {
+        self.site.admit_fault()?;
         let pid = self.pid().with_context(|| format!("{} is not running", self.name))?;
         Ok(nix::sys::signal::kill(Pid::from_raw(pid as i32), Signal::SIGTERM)?)
     }
 
     /// Signals those of `daemons` that are alive, and returns once the signal is in force.
     pub fn signal_all(daemons: &[Self], signal: Signal) -> Result<()> {
+        daemons.iter().try_for_each(|daemon| daemon.site.admit_fault())?;
         if signal == Signal::SIGKILL {
             // A supervisor leads a process group, which has a run that is just starting too.
             for supervisor in daemons.iter().filter_map(|daemon| daemon.supervisor().pid()) {

@@ -1,5 +1,6 @@
 //! What a lab needs from Linux: namespaces, processes, a directory, and leaving none of them behind.
 
+pub mod cpus;
 mod daemon;
 mod namespace;
 mod process;

@@ -1,7 +1,8 @@
 //! A lab's name, and all that it holds on the machine under that name.
 
+use std::env;
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,6 +17,9 @@ use super::{Daemon, Namespace, require_tools, wait};
 const ROOT: &str = "/run/keel-lab";
 /// Lists the namespaces made for the lab, so that removing it touches nobody else's.
 const ROLES_FILE: &str = "namespaces";
+const CALM_FILE: &str = "calm";
+/// Names a folder, in which each lab leaves its logs and configurations when it is removed.
+const KEEP_LOGS_IN: &str = "KEEL_LAB_LOGS";
 /// Keeps the path of BIRD's control socket within the 108 bytes that a socket address has.
 const NAME_MAX: usize = 48;
 
@@ -96,7 +100,26 @@ impl Site {
 
     /// The daemon of this name.
     pub fn daemon(&self, name: &str) -> Daemon {
-        Daemon::new(name, self.path(&format!("{name}.log")), self.path(&format!("{name}.process")))
+        Daemon::new(self, name)
+    }
+
+    /// From now on no link can be changed, and no daemon signalled.
+    pub(crate) fn forbid_faults(&self) -> Result<()> {
+        Ok(fs::write(self.path(CALM_FILE), "")?)
+    }
+
+    /// Whether it refuses faults.
+    pub fn is_calm(&self) -> bool {
+        self.path(CALM_FILE).exists()
+    }
+
+    pub(crate) fn admit_fault(&self) -> Result<()> {
+        ensure!(
+            !self.is_calm(),
+            "lab {} is calm, so it takes no fault: its timers are seconds long",
+            self.name
+        );
+        Ok(())
     }
 
     /// Ends every process in the lab's namespaces, then deletes them and the directory. A lab that is half
@@ -116,6 +139,11 @@ impl Site {
             }
             signal_all(&processes, Signal::SIGKILL)?;
         }
+        if let Some(folder) = env::var_os(KEEP_LOGS_IN)
+            && let Err(error) = self.copy_logs(&Path::new(&folder).join(&self.name))
+        {
+            eprintln!("cannot keep the logs of lab {} in {}: {error}", self.name, folder.display());
+        }
         namespaces.iter().try_for_each(Namespace::delete)?;
         match umount2(&self.directory, MntFlags::MNT_DETACH) {
             // EINVAL: it was never mounted.
@@ -124,6 +152,16 @@ impl Site {
         }
         fs::remove_dir_all(&self.directory)
             .with_context(|| format!("cannot remove {}", self.directory.display()))
+    }
+
+    fn copy_logs(&self, folder: &Path) -> io::Result<()> {
+        fs::create_dir_all(folder)?;
+        for file in fs::read_dir(&self.directory)?.flatten() {
+            if file.path().extension().is_some_and(|kind| kind == "log" || kind == "toml") {
+                fs::copy(file.path(), folder.join(file.file_name()))?;
+            }
+        }
+        Ok(())
     }
 }
 

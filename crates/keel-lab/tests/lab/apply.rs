@@ -132,7 +132,7 @@ fn edit(file: &Path, setting: &str) -> Result<()> {
 
 #[test]
 fn a_stale_file_undoes_nothing_unless_it_is_forced() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let [first, second, third] = [0, 1, 2].map(|node| lab.cluster().config_file(node));
     let apply = |file: &Path, flag| lab.keel(&["apply", flag, &file.to_string_lossy()]);
     let change = |file: &Path, setting| edit(file, setting).and_then(|()| apply(file, "--yes"));
@@ -198,7 +198,7 @@ fn a_stale_file_undoes_nothing_unless_it_is_forced() -> Result<()> {
 
 #[test]
 fn of_changes_that_race_none_that_succeeds_is_undone() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     // Each adds a rule of its own to the policy in force, and begins again if it is refused.
     let add_rule = |port: u16| {
         let file = lab.cluster().site().path(&format!("{port}.toml"));
@@ -227,7 +227,7 @@ fn of_changes_that_race_none_that_succeeds_is_undone() -> Result<()> {
 
 #[test]
 fn commands_finish_their_work_when_nobody_reads_their_output() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let mail = UdpFlow::open(&lab, subscriber(1, 1), server(1, 25))?;
     let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
     for words in [
@@ -247,11 +247,10 @@ fn commands_finish_their_work_when_nobody_reads_their_output() -> Result<()> {
 
 #[test]
 fn a_retired_address_is_released_when_its_ports_have_rested_and_they_are_listed_till_then() -> Result<()> {
-    let lab = TestLab::up(3, &["nat.mapping='endpoint-independent'", "nat.port_rest_s=3600"])?;
+    let lab = TestLab::calm(3, &["nat.mapping='endpoint-independent'", "nat.port_rest_s=3600"])?;
     let (cluster, stranger) = (lab.cluster(), server(9, 7000));
     let flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 70))?;
-    let add = || apply(&lab, &[&format!("nat.pool=['198.18.0.0/24', '{}']", stranger.ip())], "--yes");
-    add()?;
+    apply(&lab, &[&format!("nat.pool=['198.18.0.0/24', '{}']", stranger.ip())], "--yes")?;
     lab.keel(&["flows", "kill", "--subscriber", "100.64.0.1", "--yes"])?;
     let resting: Vec<_> = cluster
         .flows(&["--resting", "--subscriber", "100.64.0.1"])?
@@ -263,15 +262,10 @@ fn a_retired_address_is_released_when_its_ports_have_rested_and_they_are_listed_
         (vec![(flow.inside, flow.external)], 0)
     );
 
-    // An owner whose backup is slow to answer releases nothing, so there may be several tries. But in each, one command
-    // must both retire the address and release it.
-    wait::until("the unused address to be released", || {
-        add()?;
-        let shown = apply(&lab, &[NEW_POOL], "--yes")?;
-        assert!(shown.contains(" is retired, but"), "{shown}");
-        ensure!(!shown.contains(&format!("{}/32 is retired, but", stranger.ip())), "{shown}");
-        Ok(())
-    })?;
+    // One command must both retire the unused address and release it.
+    let shown = apply(&lab, &[NEW_POOL], "--yes")?;
+    assert!(shown.contains(" is retired, but"), "{shown}");
+    assert!(!shown.contains(&format!("{}/32 is retired, but", stranger.ip())), "{shown}");
     UdpFlow::open(&lab, subscriber(2, 1), stranger)?.expect_alive()
 }
 
@@ -330,7 +324,7 @@ fn a_change_is_not_reported_in_force_while_an_owner_lacks_it_and_a_rerun_finishe
 
 #[test]
 fn a_change_that_another_overtakes_does_not_blame_etcd() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let mut runs = Vec::new();
     for seconds in 400..412 {
         let file =
@@ -413,7 +407,7 @@ fn a_rejudge_that_was_cut_short_is_finished_although_etcd_is_wiped() -> Result<(
 
 #[test]
 fn an_edited_setting_that_takes_a_restart_is_named() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     for (setting, is_named) in [("log.keep_days=600", true), ("nat.port_rest_s=600", false)] {
         let file = lab.changed_config(0, &[setting, "subscribers.flow_limit=99"], "wanted.toml")?;
         wait::until("a dry run", || {

@@ -428,7 +428,7 @@ fn nobody_is_an_answer_only_while_the_log_is_whole() -> Result<()> {
 #[test]
 fn a_search_depends_on_neither_the_operators_file_nor_the_pool_that_a_node_knows() -> Result<()> {
     let settings = ["log.directory=blocks", "nat.first_port=65408", "nat.port_block=32"];
-    let lab = TestLab::of(&Spec { pool: "198.18.0.0/31".parse()?, ..spec(3, &settings)? })?;
+    let lab = TestLab::of(&Spec { calm: true, pool: "198.18.0.0/31".parse()?, ..spec(3, &settings)? })?;
     let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
     let other = lab.changed_config(0, &["nat.port_block=128"], "other.toml")?;
     wait::until("`keel who` to name the subscriber", || {
@@ -467,7 +467,7 @@ fn the_log_of_an_earlier_cluster_is_found_whatever_its_pool_shards_and_blocks_we
     let folder = std::env::temp_dir().join(unique_name());
     let directory = format!("log.directory='{}'", folder.display());
     let up = |pool: &str, more: &[&str]| {
-        TestLab::of(&Spec { pool: pool.parse()?, ..spec(3, &[&[&*directory], more].concat())? })
+        TestLab::of(&Spec { calm: true, pool: pool.parse()?, ..spec(3, &[&[&*directory], more].concat())? })
     };
     let expect_named = |lab: &TestLab, seen: &Sighting, more: &[&str]| {
         let (external, at) = (seen.external.to_string(), seen.time.to_string());

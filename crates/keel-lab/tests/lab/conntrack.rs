@@ -17,7 +17,7 @@ const ORIGINS: [[u32; 2]; 2] = [[1_000_000_000, 3_000_000_000], [u32::MAX - 40, 
 #[test]
 fn every_difference_from_linux_conntrack_is_explained() -> Result<()> {
     let stories = Story::parse_all(include_str!("conntrack/stories.txt"))?;
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let (mut keel, mut linux) = (Firewall::keel(&lab)?, Firewall::linux(lab.cluster().site())?);
     let mut surprises = Vec::new();
     for (story, origins) in stories.iter().flat_map(|story| ORIGINS.map(|origins| (story, origins))) {

@@ -8,7 +8,7 @@ use keel_lab::{Cluster, Spec};
 
 use crate::memif::{datagrams_sent, expect_no_copies};
 use crate::node_faults::strike_each_node_of;
-use crate::support::{KEEL_LAB, TestLab, spec};
+use crate::support::{KEEL_LAB, TestLab, Turn, spec};
 
 fn on_dpdk(settings: &[&str]) -> Result<Spec> {
     Ok(Spec { wire: Wire::Dpdk, ..spec(3, settings)? })
@@ -39,6 +39,7 @@ fn what_queues_up_in_a_pause_is_dropped() -> Result<()> {
 
 #[test]
 fn a_card_is_measured_against_a_port_that_is_cabled_to_it() -> Result<()> {
+    let _turn = Turn::take()?;
     let folder = tempfile::tempdir()?;
     let cable = format!("socket={}/cable,socket-abstract=no", folder.path().display());
     let ports = [format!("net_memif0,role=client,{cable}"), format!("net_memif1,role=server,{cable}")];

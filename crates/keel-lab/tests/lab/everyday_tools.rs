@@ -17,7 +17,7 @@ const IPERF: &str = "timeout 120 iperf3 --client 198.19.0.1 --bitrate 20M --json
 
 #[test]
 fn ping_and_curl_work() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     // The second size fills the MTU.
     run_inside(&lab, "ping -c 3 -i 0.05 -w 60 198.19.0.1")?;
     run_inside(&lab, "ping -c 3 -i 0.05 -w 60 -M do -s 1472 198.19.0.1")?;

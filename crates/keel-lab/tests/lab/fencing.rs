@@ -111,7 +111,7 @@ fn an_agent_that_fails_is_named_and_forgets_nobody() -> Result<()> {
 
 #[test]
 fn status_says_when_a_cluster_has_no_agent() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     assert!(lab.status(&[])?.1.contains("note: no `[fencing]` agent is set"));
     lab.expect_no_warning()
 }

@@ -150,15 +150,17 @@ fn flood<T>(
     send: impl Fn(&T) -> std::io::Result<()> + Sync,
 ) -> Result<()> {
     let run = || {
-        let (socket, start, mut any_left) = (open()?, Instant::now(), false);
+        let (socket, start, mut sends) = (open()?, Instant::now(), 0_u32);
         while start.elapsed() < EACH_FLOOD {
-            any_left |= send(&socket).is_ok();
+            sends += u32::from(send(&socket).is_ok());
         }
-        ensure!(any_left, "the kernel refused the whole flood");
-        Ok(())
+        ensure!(sends > 0, "the kernel refused the whole flood");
+        Ok(sends)
     };
-    thread::scope(|scope| {
+    let sends = thread::scope(|scope| {
         let threads: Vec<_> = (0..THREADS).map(|_| scope.spawn(run)).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a flood does not panic"))
-    })
+        threads.into_iter().map(|thread| thread.join().expect("a flood does not panic")).sum::<Result<u32>>()
+    })?;
+    println!("A flood of {:.0} sends a second.", f64::from(sends) / EACH_FLOOD.as_secs_f64());
+    Ok(())
 }

@@ -15,7 +15,7 @@ const NODES_WITH_A_SPARE: usize = 4;
 
 #[test]
 fn filters_pick_flows() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let first = UdpFlow::open(&lab, subscriber(1, 1), server(1, 70))?;
     let second = UdpFlow::open(&lab, subscriber(1, 2), server(2, 70))?;
     UdpFlow::open(&lab, subscriber(2, 3), server(2, 54))?;
@@ -90,7 +90,7 @@ fn counters_follow_the_packets_and_survive_a_takeover() -> Result<()> {
 
 #[test]
 fn a_file_with_too_few_shards_does_not_hide_flows() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     // No node is at this port, so the command has only etcd and the file to go by.
     let file = lab.changed_config(0, &["cluster.shards=2", "node.port=7500"], "few.toml")?;
     let file = file.display().to_string();

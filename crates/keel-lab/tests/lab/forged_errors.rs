@@ -18,7 +18,7 @@ const ROUTER: Ipv4Addr = Ipv4Addr::new(169, 254, 0, 1);
 
 #[test]
 fn no_forged_error_and_no_size_of_packet_makes_fragments_between_nodes() -> Result<()> {
-    let lab = TestLab::up(NODES, &["cluster.mtu=1500", "path.mtu=1500"])?;
+    let lab = TestLab::calm(NODES, &["cluster.mtu=1500", "path.mtu=1500"])?;
     for node in 0..NODES {
         // The lab's links have jumbo frames, which would hide a datagram that is too long.
         lab.cluster()
@@ -71,7 +71,7 @@ fn a_router_sends_a_node_no_error_about_a_forged_packet() -> Result<()> {
             icmp type time-exceeded ip daddr 198.51.100.0/24 counter name to_node
             icmp type time-exceeded ip daddr 100.64.0.0/10 counter name to_subscriber
         }";
-    let lab = TestLab::up(NODES, &[])?;
+    let lab = TestLab::calm(NODES, &[])?;
     let (router, forger) = (lab.router(Side::Inside), Forger::new(&lab.host(Side::Inside))?);
     let watch = Table::new(&router, WATCH)?;
     wait::until("the router to answer a true source", || {
@@ -91,7 +91,7 @@ fn a_router_with_a_default_route_believes_no_error_about_its_tunnel() -> Result<
     const WATCH: &str = "
         counter taken {}
         chain input { type filter hook input priority 100; udp dport 9 counter name taken; }";
-    let lab = TestLab::up(NODES, &[])?;
+    let lab = TestLab::calm(NODES, &[])?;
     let (router, forger) = (lab.router(Side::Outside), Forger::new(&lab.host(Side::Outside))?);
     router.ip("route add default via 169.254.0.2 metric 1")?;
     let (watch, tunnel) =

@@ -106,8 +106,10 @@ fn full_tables_grow_in_place_and_shrink_again_unless_flows_or_memory_forbid_it()
 
 #[test]
 fn the_room_of_a_logs_backlog_is_not_room_for_flows() -> Result<()> {
-    let lab =
-        TestLab::up(3, &["cluster.shards=1", "flows.max=1280", "log.directory=blocks", "log.enabled=false"])?;
+    let lab = TestLab::calm(
+        3,
+        &["cluster.shards=1", "flows.max=1280", "log.directory=blocks", "log.enabled=false"],
+    )?;
     apply(&lab, &["log.enabled=true", "log.backlog=10000"])?;
     // With their blocks, these take 1,100 records: over 85%, and none of the reserve.
     fill(&lab, server(250, 9), 10, lab.cluster().status()?.flows + 1000)?;
@@ -129,6 +131,7 @@ fn the_room_of_a_logs_backlog_is_not_room_for_flows() -> Result<()> {
 #[test]
 fn a_table_that_cannot_shrink_yet_still_grows() -> Result<()> {
     let lab = TestLab::of(&Spec {
+        calm: true,
         pool: "198.18.0.0/28".parse()?,
         ..spec(3, &["cluster.shards=1", "subscribers.max=50", "flows.max=1000"])?
     })?;
@@ -149,7 +152,7 @@ fn a_table_that_cannot_shrink_yet_still_grows() -> Result<()> {
 #[test]
 fn neither_a_listing_nor_a_rejudge_misses_the_flows_that_a_shrinking_table_moves() -> Result<()> {
     const EACH: u64 = 30_000;
-    let lab = TestLab::up(3, &["cluster.shards=1", "flows.max=130000", "nat.port_rest_s=0"])?;
+    let lab = TestLab::calm(3, &["cluster.shards=1", "flows.max=130000", "nat.port_rest_s=0"])?;
     let end = |port| lab.keel(&["flows", "kill", "--yes", "--remote", &server(250, port).to_string()]);
     // The lab's own.
     lab.keel(&["flows", "kill", "--yes", "--subscriber", "100.64.0.0/10"])?;

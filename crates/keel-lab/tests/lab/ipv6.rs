@@ -88,7 +88,11 @@ fn transfer(lab: &TestLab, far: Ipv6Addr, from: Side) -> Result<()> {
 
 #[test]
 fn an_operator_explains_opens_lists_and_ends_flows_and_hosts_learn_keels_mtu() -> Result<()> {
-    let lab = TestLab::of(&Spec { ipv6: true, ..spec(3, &["path.mtu=1400", "path.clamp_mss=false"])? })?;
+    let lab = TestLab::of(&Spec {
+        calm: true,
+        ipv6: true,
+        ..spec(3, &["path.mtu=1400", "path.clamp_mss=false"])?
+    })?;
     Side::ALL.into_iter().try_for_each(|from| transfer(&lab, far_host(from as usize), from))?;
     expect_output(&lab, &format!("ip route get {}", far_host(0)), &["mtu 1400"])?;
 

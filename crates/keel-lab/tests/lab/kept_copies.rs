@@ -2,8 +2,8 @@
 //! memory, so no flow may be lost (rules 12 to 15).
 //!
 //! The two share a shard in each direction, so every test has both a stalled backup and a stalled owner. Those two
-//! shards are large and the workers' rounds are long, so that a new copy takes most of a second. The test's next steps are
-//! usually quicker. If a new copy is seen to have won that race, and no harm has been done, the scene starts over.
+//! shards are large, and the way to their new backups is throttled, so that a new copy takes six seconds at the
+//! least, however fast the machine is.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
@@ -12,7 +12,6 @@ use anyhow::{Context, Result, ensure};
 use keel::config::Config;
 use keel_lab::addresses::Side;
 use keel_lab::cluster::{ShardStatus, Status, node_name};
-use keel_lab::system::wait::Hopeless;
 use keel_lab::system::{Daemon, wait};
 use keel_lab::traffic::Traffic;
 use nix::sys::signal::Signal;
@@ -21,6 +20,7 @@ use serde_json::Value;
 use crate::support::prometheus::scrape;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
+use crate::support::throttle::Throttle;
 use crate::support::{TWO_COPIES, TestLab, server, spec};
 
 /// etcd keeps its majority without these two.
@@ -28,8 +28,8 @@ const STALLED: usize = 3;
 const PARTNER: usize = 2;
 /// The nodes that get the new copies.
 const OTHERS: [usize; 2] = [0, 1];
-/// An owner sends at most a window of batches in a round trip. These make the batches small and the round trip long.
-const SLOW_COPIES: [&str; 3] = ["node.round_us=5000", "cluster.mtu=1200", "node.workers=1"];
+/// The throttle is for the first worker's port.
+const NODES: [&str; 2] = ["cluster.mtu=1200", "node.workers=1"];
 /// In each of the two shards.
 const IDLE_FLOWS: u64 = 150_000;
 const TABLES: [&str; 2] = ["cluster.shards=12", "flows.max=2400000"];
@@ -37,20 +37,13 @@ const TABLES: [&str; 2] = ["cluster.shards=12", "flows.max=2400000"];
 const SUBSCRIBERS: usize = 100;
 /// A log holds on to its last batch even when it retains nothing for a kept copy.
 const LAST_BATCH_BYTES: usize = 1500;
-/// The one error after which a scene starts over.
-const OUTRUN: &str = "a new copy was complete too soon";
-const ATTEMPTS: usize = 6;
 
 #[test]
 fn flows_survive_a_kill_before_the_stalled_node_returns() -> Result<()> {
-    play(kill_before_the_return)
-}
-
-fn kill_before_the_return(scene: &mut Scene) -> Result<()> {
+    let mut scene = Scene::new()?;
     scene.traffic = Some(start_load(&scene.lab)?);
     scene.stall()?;
     scene.lab.cluster().kill(PARTNER)?;
-    scene.killed.push(PARTNER);
 
     // The new backups have only parts of the tables, and either of the two may yet come back with the whole.
     scene.shards.into_iter().try_for_each(|shard| scene.expect_closed(shard, &["n2", "n3"]))?;
@@ -61,28 +54,20 @@ fn kill_before_the_return(scene: &mut Scene) -> Result<()> {
     assert!(text.contains("MAY GIVE UP") && text.contains("saved only by n3"), "{text}");
 
     scene.lab.cluster().resume(STALLED)?;
-    // The shards were closed, so no new copy was complete.
-    scene.expect_recovery(false)
+    scene.expect_recovery()
 }
 
 #[test]
 fn a_stalled_node_is_readmitted_and_flows_survive_a_kill_before_it_can_be() -> Result<()> {
-    play(kill_before_the_readmission)
-}
-
-fn kill_before_the_readmission(scene: &mut Scene) -> Result<()> {
+    let mut scene = Scene::new()?;
     scene.traffic = Some(start_load(&scene.lab)?);
-    scene.stall()?;
+    let throttle = scene.stall()?;
     scene.lab.cluster().resume(STALLED)?;
     // The small shards may go either way.
     wait::until("the stalled node to be readmitted", || {
-        scene.check_event(STALLED, "readmitted", |shards| shards >= 2).or_else(|error| {
-            let status = scene.lab.cluster().status()?;
-            let entries = scene.shards.map(|shard| &status.map[shard as usize]);
-            start_over_if(entries.iter().any(|it| it.kept.is_empty() && has_new_copy(&status, it)))?;
-            Err(error)
-        })
+        scene.check_event(STALLED, "readmitted", |shards| shards >= 2)
     })?;
+    throttle.release()?;
     let text = scene.lab.keel(&["events"])?;
     println!("{text}");
     assert!(text.contains("were kept") && text.contains("were readmitted as backups"), "{text}");
@@ -99,34 +84,22 @@ fn kill_before_the_readmission(scene: &mut Scene) -> Result<()> {
         Ok(())
     })?;
     scene.lab.cluster().kill(PARTNER)?;
-    scene.killed.push(PARTNER);
-    // The copies have ended with their sender, and without etcd nobody has taken over yet.
-    let mut has_new_copy = false;
-    for node in OTHERS {
-        has_new_copy |= scene.metric(node, "flows_backed_up")? >= IDLE_FLOWS as f64;
-    }
     scene.signal_etcd(Signal::SIGCONT)?;
-    scene.expect_recovery(has_new_copy)
+    scene.expect_recovery()
 }
 
 /// The kept copy is whole, but both nodes that knew what happened after it are dead.
 #[test]
 fn a_shard_whose_log_is_lost_stays_closed_until_the_operator_gives_it_up() -> Result<()> {
-    play(lose_the_log)
-}
-
-fn lose_the_log(scene: &mut Scene) -> Result<()> {
+    let mut scene = Scene::new()?;
     let shard = scene.shards[0];
     scene.stall()?;
     let backup_name = scene.entry(shard)?.backups.remove(0);
     let (lab, backup) = (&scene.lab, scene.lab.node_named(&backup_name)?);
-    scene.killed.extend([PARTNER, backup]);
     // Their members of etcd live on.
     Daemon::signal_all(&[PARTNER, backup].map(|node| lab.cluster().node_daemon(node)), Signal::SIGKILL)?;
     lab.cluster().resume(STALLED)?;
     scene.expect_closed(shard, &[&backup_name, "n2"])?;
-    // The backup can no longer be asked, so the map's word must do that it became complete just before the kill.
-    start_over_if(scene.entry(shard)?.kept.is_empty())?;
 
     let refusal = format!("{:#}", lab.keel(&["forget", "n2"]).unwrap_err());
     assert!(refusal.contains("nothing was changed; add --yes"), "{refusal}");
@@ -156,33 +129,6 @@ fn lose_the_log(scene: &mut Scene) -> Result<()> {
     lab.keel(&["verify"]).map(drop)
 }
 
-/// Fails at the first error but [`OUTRUN`], and also if no attempt gets to the end.
-fn play(script: fn(&mut Scene) -> Result<()>) -> Result<()> {
-    for _ in 0..ATTEMPTS {
-        let mut scene = Scene::new()?;
-        match script(&mut scene) {
-            Err(error) if error.downcast_ref().is_some_and(|Hopeless(why)| why == OUTRUN) => {
-                scene.expect_no_harm().context("in a scene that was to start over")?;
-                println!("The scene starts over: {OUTRUN}.");
-            }
-            outcome => return outcome,
-        }
-    }
-    anyhow::bail!("in each of {ATTEMPTS} attempts, {OUTRUN}")
-}
-
-/// This also ends any wait that it is called in.
-fn start_over_if(is_outrun: bool) -> Result<()> {
-    ensure!(!is_outrun, Hopeless(OUTRUN.into()));
-    Ok(())
-}
-
-/// Whether a new holder has the flows of a large shard. That is its own count, and not the word of the owner or the map.
-fn has_new_copy(status: &Status, entry: &ShardStatus) -> bool {
-    let others = OTHERS.map(|node| &status.nodes[node]);
-    others.iter().any(|it| entry.is_held_by(&it.name) && it.flows_owned + it.flows_backed_up >= IDLE_FLOWS)
-}
-
 struct Scene {
     traffic: Option<Traffic>,
     lab: TestLab,
@@ -192,12 +138,11 @@ struct Scene {
     subscribers: [Vec<Ipv4Addr>; 2],
     /// Each with its shard.
     flows: Vec<(u32, UdpFlow)>,
-    killed: Vec<usize>,
 }
 
 impl Scene {
     fn new() -> Result<Self> {
-        let settings = [&[TWO_COPIES, "nat.port_rest_s=1"][..], &SLOW_COPIES, &TABLES].concat();
+        let settings = [&[TWO_COPIES, "nat.port_rest_s=1"][..], &NODES, &TABLES].concat();
         let lab = TestLab::exactly(&spec(4, &settings)?)?;
         let map = lab.wait_until_settled()?.map;
         let held_by = |owner, backup| {
@@ -211,8 +156,7 @@ impl Scene {
             let all = (Ipv4Addr::new(100, 65, 0, 1).to_bits()..).map(Ipv4Addr::from_bits);
             all.filter(|&it| u32::from(plan.shard_of_subscriber(it).0) == shard).take(SUBSCRIBERS).collect()
         });
-        let mut scene =
-            Self { traffic: None, lab, shards, subscribers, flows: Vec::new(), killed: Vec::new() };
+        let mut scene = Self { traffic: None, lab, shards, subscribers, flows: Vec::new() };
         scene.open_idle_flows()?;
         // These have high slots, which a new copy reaches last.
         scene.open_flows()?;
@@ -252,18 +196,18 @@ impl Scene {
     }
 
     /// Pauses the node, and opens flows of which it knows nothing. That they open shows that it has been replaced.
-    fn stall(&mut self) -> Result<()> {
+    /// The partner then owns both shards, and their new copies crawl until the throttle is released.
+    fn stall(&mut self) -> Result<Throttle> {
+        let throttle = Throttle::new(&self.lab, PARTNER, &OTHERS)?;
         self.lab.cluster().pause(STALLED)?;
         self.open_flows()?;
         let status = self.lab.cluster().status()?;
         for entry in self.shards.map(|shard| &status.map[shard as usize]) {
             let is_retained = entry.kept == ["n3"] && entry.retained_log_bytes > LAST_BATCH_BYTES;
-            // The nodes answer at slightly different times, so the backup is asked again after the owner.
-            start_over_if(!is_retained && has_new_copy(&self.lab.cluster().status()?, entry))?;
             ensure!(is_retained, "no log is retained in {entry:?}");
         }
         ensure!(status.nodes[STALLED].shards_kept >= 2, "{:?}", status.nodes[STALLED]);
-        Ok(())
+        Ok(throttle)
     }
 
     fn signal_etcd(&self, signal: Signal) -> Result<()> {
@@ -287,12 +231,7 @@ impl Scene {
     /// Waits until `keel status` says that the shard waits for just these nodes, and sees that it stays closed.
     fn expect_closed(&self, shard: u32, awaited: &[&str]) -> Result<()> {
         let is_closed = || {
-            let Status { stalls, nodes, map, .. } = self.lab.cluster().status()?;
-            let mut others = OTHERS.iter().map(|&node| &nodes[node]);
-            let owner = others.find(|node| node.name == map[shard as usize].owner);
-            // If the new backup was killed too, an owner can have these flows only from the copy that is behind.
-            let is_backup_alive = self.killed == [PARTNER];
-            start_over_if(is_backup_alive && owner.is_some_and(|owner| owner.flows_owned >= IDLE_FLOWS))?;
+            let Status { stalls, .. } = self.lab.cluster().status()?;
             let stall = stalls.iter().find(|stall| stall.shards.contains(&shard));
             ensure!(stall.is_some_and(|stall| stall.waits_for == awaited), "the stalls are {stalls:?}");
             Ok(())
@@ -321,13 +260,11 @@ impl Scene {
     }
 
     /// The partner is dead, and the stalled node is back.
-    fn expect_recovery(&mut self, had_new_copy: bool) -> Result<()> {
+    fn expect_recovery(self) -> Result<()> {
         self.expect_flows_and_copies_whole()?;
         // Had a new copy been complete in time, this would have been an ordinary failover.
         wait::until("the recovery to be told", || {
-            let told = self.check_event(PARTNER, "recovered", |shards| shards >= 2);
-            start_over_if(told.is_err() && had_new_copy)?;
-            told
+            self.check_event(PARTNER, "recovered", |shards| shards >= 2)
         })?;
         let text = self.lab.keel(&["events"])?;
         println!("{text}");
@@ -342,34 +279,8 @@ impl Scene {
             );
             Ok(())
         })?;
-        self.end_load()
-    }
-
-    fn end_load(&mut self) -> Result<()> {
-        let Some(traffic) = self.traffic.take() else { return Ok(()) };
+        let traffic = self.traffic.context("no load was started")?;
         expect_service(&traffic)?;
         expect_promises_kept(&self.lab, traffic)
-    }
-
-    /// A new copy also gets complete when the stalled node has crashed, and a count may be of two half copies. So a
-    /// scene that is given up must still show what holds whoever wins the race.
-    fn expect_no_harm(&mut self) -> Result<()> {
-        self.expect_no_crash()?;
-        self.lab.cluster().resume(STALLED)?;
-        if self.killed.is_empty() {
-            self.lab.wait_until_settled()?;
-        }
-        // With two holders killed, flows are lost by design.
-        if self.killed.len() < 2 {
-            self.expect_flows_and_copies_whole()?;
-            self.end_load()?;
-        }
-        self.expect_no_crash()
-    }
-
-    fn expect_no_crash(&self) -> Result<()> {
-        let cluster = self.lab.cluster();
-        let mut spared = (0..cluster.nodes()).filter(|node| !self.killed.contains(node));
-        Ok(spared.try_for_each(|node| cluster.node_daemon(node).check_alive())?)
     }
 }

@@ -1,10 +1,11 @@
 //! The `keel-lab` command: labs keep to themselves, and leave nothing behind however they end.
 
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use keel_lab::addresses::Side;
-use keel_lab::system::{Site, command, run, wait};
+use keel_lab::system::{Daemon, Site, command, run, wait};
 use keel_lab::{Cluster, Lab};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -87,6 +88,35 @@ fn two_labs_run_side_by_side() -> Result<()> {
     second.wait_until_settled()?;
     in_second.expect_alive()?;
     second.host(Side::Inside).run(command("ping").args(["-c", "1", "-w", "60", "198.19.0.1"])).map(drop)
+}
+
+#[test]
+fn a_calm_lab_refuses_every_fault_and_outlasts_a_stall_of_a_second() -> Result<()> {
+    let lab = TestLab::calm(3, &[])?;
+    let cluster = lab.cluster();
+    for fault in [Cluster::kill, Cluster::pause, Cluster::cut, Cluster::stop, Cluster::kill_etcd] {
+        let refusal = fault(cluster, 0).expect_err("it is calm").to_string();
+        assert!(refusal.contains("takes no fault"), "{refusal}");
+    }
+    // As a host does when it takes their CPUs away.
+    let leader = cluster.wait_for_etcd_leader()?;
+    let stalled = [cluster.daemons(leader), vec![lab.router_daemon(Side::Inside)]].concat();
+    let signal_all = |signal| {
+        stalled
+            .iter()
+            .filter_map(Daemon::pid)
+            .try_for_each(|pid| kill(Pid::from_raw(pid.cast_signed()), signal))
+    };
+    let logs = || Vec::from_iter((0..3).flat_map(|node| cluster.daemons(node)).map(|daemon| daemon.log()));
+    let alarms = || {
+        ["-> Suspected", "BFD is down", "new election"].map(|words| logs().concat().matches(words).count())
+    };
+    let before = alarms();
+    signal_all(Signal::SIGSTOP)?;
+    wait::sleep(Duration::from_secs(1))?;
+    signal_all(Signal::SIGCONT)?;
+    assert_eq!((lab.wait_until_settled()?.failovers, alarms()), (0, before));
+    Ok(())
 }
 
 #[test]

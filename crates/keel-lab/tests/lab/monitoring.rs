@@ -41,7 +41,11 @@ fn each_alert_is_valid_tested_and_in_the_runbook() -> Result<()> {
 
 #[test]
 fn the_limit_on_subscribers_is_warned_of_before_anyone_is_refused() -> Result<()> {
-    let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["subscribers.max=40"])? })?;
+    let lab = TestLab::of(&Spec {
+        calm: true,
+        pool: "198.18.0.0/32".parse()?,
+        ..spec(3, &["subscribers.max=40"])?
+    })?;
     let prometheus = Prometheus::start(lab.cluster())?;
     let open = |host| UdpFlow::open(&lab, subscriber(host, 5000), server(host, 70)).map(drop);
     (1..=30).try_for_each(open)?;

@@ -49,6 +49,7 @@ fn a_nat_that_attaches_by_memif_is_driven_and_judged() -> Result<()> {
 
 #[test]
 fn mistakes_in_starting_one_are_explained() -> Result<()> {
+    let _turn = Turn::take()?;
     for (options, words) in [
         (&[OTHER, &["echo no licence; sleep 1"]].concat()[..], "no licence"),
         (&["--subject", "other", "--command", "true"], "add --wire memif"),

@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use keel_lab::addresses::Side;
-use keel_lab::system::wait;
-use nix::sched::{CpuSet, sched_getaffinity};
+use keel_lab::system::{cpus, wait};
 use nix::unistd::Pid;
 
 use crate::support::packets::{Injector, udp_packet};
@@ -24,8 +23,8 @@ const FLOOD: Duration = Duration::from_secs(3);
 /// leave the workers less, until they carry under half.
 #[test]
 fn it_sheds_packets_and_causes_no_failover() -> Result<()> {
-    let allowed = sched_getaffinity(Pid::from_raw(0))?;
-    let cpu = (0..CpuSet::count()).rfind(|&cpu| allowed.is_set(cpu) == Ok(true)).context("no CPU")?;
+    // The last is among the nodes'.
+    let cpu = cpus::of(Pid::this())?.pop().context("no CPU")?;
     let pinned = format!("node.cpus=[{cpu}]");
     for timers in [&[][..], &FIXED_TIMERS] {
         steadily(|| TestLab::exactly(&spec(NODES, &[timers, &[&pinned]].concat())?), |lab| shed(lab, cpu))?;

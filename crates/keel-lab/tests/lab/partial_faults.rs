@@ -12,7 +12,7 @@ use keel_lab::addresses::{Network, Side, router_tunnel};
 use keel_lab::cluster::{Loss, Port, Router};
 use keel_lab::system::{Site, command, run};
 
-use crate::support::{KEEL_LAB, QUIET, spec, unique_name};
+use crate::support::{KEEL_LAB, QUIET, Turn, spec, unique_name};
 
 const PORTS: [u16; 3] = [7400, 7401, 7402];
 /// The IPv4 and UDP headers.
@@ -29,7 +29,7 @@ struct Nodes {
 
 #[test]
 fn partial_faults_lose_what_they_name_until_healed() -> Result<()> {
-    let site = Site::named(&unique_name())?;
+    let (_turn, site) = (Turn::take()?, Site::named(&unique_name())?);
     let _teardown = site.claim()?;
     let nodes = Nodes::plug(&site)?;
     let cluster = &nodes.cluster;

@@ -8,12 +8,13 @@ use keel_lab::system::command;
 use serde_json::Value;
 
 use crate::support::machine::{HARMFUL_STALL, StallWatch};
-use crate::support::{KEEL_LAB, Turn};
+use crate::support::{KEEL_LAB, Kind, Turn};
 
 const HARBORLINE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/harborline.toml");
 
 #[test]
 fn the_peer_carries_a_small_workload_and_is_judged() -> Result<()> {
+    Kind::Timed.declare()?;
     let _turn = Turn::take()?;
     let backlog = || fs::read_to_string("/proc/sys/net/core/netdev_max_backlog");
     let backlog_before = backlog()?;

@@ -31,7 +31,7 @@ fn settings(lab: &TestLab, version: &[&str]) -> Result<Value> {
 
 #[test]
 fn changes_are_listed_confirmed_and_rolled_back_with_no_flow_lost() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let refusal = |words: &[&str]| lab.keel(words).expect_err("it was not refused").to_string();
     let (first, old) = (settings(&lab, &[])?, UdpFlow::open(&lab, subscriber(1, 1), server(1, 70))?);
     assert!(refusal(&["policy", "rollback", "--yes"]).contains("no earlier version"));
@@ -88,7 +88,7 @@ fn a_change_that_nobody_confirms_is_undone_though_the_first_node_dies() -> Resul
 /// A command that has waited at its prompt archives the version that it read, and only then learns that it comes too late.
 #[test]
 fn a_command_that_was_overtaken_leaves_the_way_back() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     apply(&lab, &["timeouts.udp_s=200"], &[])?;
     let (second, config) = (settings(&lab, &[])?, Config::load(&lab.cluster().config_file(0))?);
     apply(&lab, &[DROP_ALL], &["--confirm-within", "1h"])?;
@@ -138,7 +138,7 @@ fn no_further_rollback_puts_back_a_trial_that_one_has_undone() -> Result<()> {
 
 #[test]
 fn no_rollback_puts_back_a_trial_that_a_confirmed_one_replaced() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     apply(&lab, &[DROP_ALL], &["--confirm-within", "1h"])?;
     apply(&lab, &[], &["--confirm-within", "1h"])?;
     lab.keel(&["policy", "confirm"])?;
@@ -167,7 +167,7 @@ fn a_rollback_or_a_confirmation_that_is_run_again_finishes_the_same_change() -> 
 
 #[test]
 fn no_command_but_a_confirmation_takes_a_change_off_trial() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let (first, tried) = (settings(&lab, &[])?, [DROP_ALL, NEW_POOL]);
     let rollback = |words: &[&str]| lab.keel(&[&["policy", "rollback", "--yes"], words].concat());
     apply(&lab, &tried, &["--confirm-within", "1h"])?;
@@ -191,7 +191,7 @@ fn no_command_but_a_confirmation_takes_a_change_off_trial() -> Result<()> {
 
 #[test]
 fn an_apply_that_only_releases_addresses_is_audited() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     // Nothing is released during a trial.
     apply(&lab, &[NEW_POOL], &["--confirm-within", "1h"])?;
     lab.keel(&["policy", "confirm"])?;

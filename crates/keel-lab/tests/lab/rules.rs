@@ -36,7 +36,7 @@ fn drop_rules_stop_only_what_they_match() -> Result<()> {
 
 #[test]
 fn an_accept_rule_lets_flows_open_from_outside() -> Result<()> {
-    let lab = TestLab::up(3, &["nat.enabled=false", INBOUND_RULES])?;
+    let lab = TestLab::calm(3, &["nat.enabled=false", INBOUND_RULES])?;
     let (open, closed, remote) = (subscriber(1, 53), subscriber(1, 54), server(1, 5000));
     let (caller, service) = (udp(&lab, Side::Outside, remote)?, udp(&lab, Side::Inside, open)?);
     assert_eq!(deliver(&caller, open, &service)?, remote);

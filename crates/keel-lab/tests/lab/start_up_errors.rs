@@ -44,7 +44,7 @@ fn an_unreachable_etcd_is_named() -> Result<()> {
 
 #[test]
 fn a_wire_address_that_another_node_has_is_named() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     expect_node_refused(&lab, &[], &["`wire.inside.address`", "in use at node n0"])?;
     assert_eq!(lab.cluster().status()?.nodes.len(), 3);
     Ok(())

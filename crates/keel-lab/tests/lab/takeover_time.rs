@@ -1,4 +1,4 @@
-//! The only tests of how long something takes: after a kill, no flow stops for over 300 ms.
+//! After a kill, no flow stops for over 300 ms, and every other promise holds too.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use keel_lab::traffic::{Load, Traffic};
 
 use crate::support::machine::StallWatch;
 use crate::support::promises::expect_promises_kept;
-use crate::support::{TestLab, spec};
+use crate::support::{Kind, TestLab, spec};
 
 const PROMISED: Duration = Duration::from_millis(300);
 /// Enough that the victim owns some, backs some up, and hands some off.
@@ -21,17 +21,17 @@ const LOAD: Load = Load { tcp_streams: 0, udp_streams: 36, new_flow_every: None 
 /// little on one whose host is busy. The simulator holds takeovers to the same limit by its own clock.
 #[test]
 fn no_flow_stops_for_over_300_ms_after_a_kill() -> Result<()> {
+    Kind::Timed.declare()?;
     let lab = TestLab::exactly(&spec(3, &[])?)?;
     let traffic = Traffic::start(&lab, LOAD)?;
     let victim = lab.cluster().wait_for_etcd_leader()?;
-    expect_quick_takeover(&lab, &traffic, victim)?;
-    lab.cluster().wait_until_protected_without(victim)?;
-    expect_promises_kept(&lab, traffic)
+    expect_quick_takeover(&lab, traffic, victim)
 }
 
 /// etcd needs the member on n1, whose streams TCP would try again only seconds after the mend.
 #[test]
 fn nor_does_one_just_after_a_member_of_etcd_was_cut_off() -> Result<()> {
+    Kind::Timed.declare()?;
     let lab = TestLab::exactly(&Spec { etcd_tls: true, ..spec(4, &[])? })?;
     let traffic = Traffic::start(&lab, LOAD)?;
     traffic.wait_until_flowing()?;
@@ -41,12 +41,13 @@ fn nor_does_one_just_after_a_member_of_etcd_was_cut_off() -> Result<()> {
     sleep(Duration::from_millis(3400).saturating_sub(cut_at.elapsed()));
     lab.cluster().heal(1)?;
     sleep(PROMISED);
-    expect_quick_takeover(&lab, &traffic, 0)
+    expect_quick_takeover(&lab, traffic, 0)
 }
 
 /// Both kept their leader, but their votes need the streams between them.
 #[test]
 fn nor_does_one_just_after_the_link_between_two_followers_was_cut() -> Result<()> {
+    Kind::Timed.declare()?;
     let lab = TestLab::exactly(&spec(4, &[])?)?;
     let traffic = Traffic::start(&lab, LOAD)?;
     traffic.wait_until_flowing()?;
@@ -55,10 +56,10 @@ fn nor_does_one_just_after_the_link_between_two_followers_was_cut() -> Result<()
     sleep(Duration::from_millis(3700));
     lab.cluster().heal_all()?;
     sleep(PROMISED);
-    expect_quick_takeover(&lab, &traffic, leader)
+    expect_quick_takeover(&lab, traffic, leader)
 }
 
-fn expect_quick_takeover(lab: &TestLab, traffic: &Traffic, victim: usize) -> Result<()> {
+fn expect_quick_takeover(lab: &TestLab, traffic: Traffic, victim: usize) -> Result<()> {
     let watch = StallWatch::start()?;
     traffic.wait_until_flowing()?;
     traffic.take_stalls();
@@ -70,5 +71,6 @@ fn expect_quick_takeover(lab: &TestLab, traffic: &Traffic, victim: usize) -> Res
     let account = format!("flows stopped for {outage:?}, and the machine stalled for {stalled:?}");
     println!("{account}");
     ensure!(outage <= PROMISED + stalled, "the takeover was too slow: {account}");
-    Ok(())
+    lab.cluster().wait_until_protected_without(victim)?;
+    expect_promises_kept(lab, traffic)
 }

@@ -33,7 +33,7 @@ fn strangers_do_not_get_in() -> Result<()> {
 
 #[test]
 fn the_middle_of_an_unknown_connection_does_not_get_out() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let (from, to) = (subscriber(1, 5000), server(1, 443));
     let sniffer = Sniffer::new(&lab.host(Side::Outside))?;
     let header = TcpHeader { ack: true, ..TcpHeader::new(from.port(), to.port(), 1000, 1000) };

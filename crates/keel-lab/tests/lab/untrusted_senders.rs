@@ -20,7 +20,7 @@ const CAPTURE_SIZE_MAX: usize = 1400;
 
 #[test]
 fn tunnel_packets_are_taken_only_from_routers() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let (from, to) = (subscriber(1, 5000), server(1, 70));
     let sniffer = Sniffer::new(&lab.host(Side::Outside))?;
     let impostor = Injector::new(&lab, &lab.cluster().node_namespace(1), Side::Inside, 0)?;
@@ -38,7 +38,7 @@ fn tunnel_packets_are_taken_only_from_routers() -> Result<()> {
 
 #[test]
 fn inside_packets_are_taken_only_from_subscribers() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let just_past_the_prefix = SocketAddrV4::new(Ipv4Addr::new(100, 128, 0, 1), 5000);
     let (forger, sniffer) = (Forger::new(&lab.host(Side::Inside))?, Sniffer::new(&lab.host(Side::Outside))?);
     let packet = udp_packet(just_past_the_prefix, server(1, 70), b"spoofed")?;
@@ -50,7 +50,7 @@ fn inside_packets_are_taken_only_from_subscribers() -> Result<()> {
 
 #[test]
 fn forged_and_replayed_messages_between_nodes_change_nothing() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::calm(3, &[])?;
     let traffic = start_load(&lab)?;
     let captures = capture_each_port(&lab)?;
     let forger = Forger::new(&lab.cluster().admin())?;

@@ -37,7 +37,7 @@ fn a_drained_node_holds_nothing_even_after_a_restart_until_it_is_undrained() -> 
 
 #[test]
 fn of_drains_that_come_at_once_only_as_many_pass_as_can_be_spared() -> Result<()> {
-    let lab = &TestLab::up(4, &[TWO_COPIES])?;
+    let lab = &TestLab::calm(4, &[TWO_COPIES])?;
     let outcomes = std::thread::scope(|scope| {
         let start = |name| scope.spawn(move || lab.keel(&["drain", name, "--wait=0"]));
         ["n0", "n1", "n2", "n3"].map(start).map(|run| run.join().unwrap())

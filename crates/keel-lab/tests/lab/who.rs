@@ -31,7 +31,7 @@ fn wait_for_every_log(lab: &TestLab) -> Result<()> {
 #[test]
 fn subscribers_that_were_moved_to_other_shards_are_found_in_their_old_ones() -> Result<()> {
     const BOTH: &str = "subscribers.prefixes=['100.127.0.0/16', '100.64.0.0/24']";
-    let lab = TestLab::up(3, &["log.directory=blocks", "log.backlog=10000", BOTH])?;
+    let lab = TestLab::calm(3, &["log.directory=blocks", "log.backlog=10000", BOTH])?;
     wait_for_every_log(&lab)?;
     let open = |host| UdpFlow::open(&lab, subscriber(host, 1), server(host, 70));
     let (flows, at) = ((1..=8).map(open).collect::<Result<Vec<_>>>()?, Timestamp::now().to_string());

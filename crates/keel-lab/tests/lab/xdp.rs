@@ -141,7 +141,7 @@ fn the_kernel_keeps_its_own_traffic_and_the_program_ends_with_the_node() -> Resu
 
 #[test]
 fn frames_are_taken_only_from_routers() -> Result<()> {
-    let lab = up(&[])?;
+    let lab = TestLab::of(&Spec { calm: true, wire: Wire::Xdp, ..spec(3, &[])? })?;
     let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
     let impostor = lab.cluster().node_namespace(1);
     impostor.ip(&format!(
@@ -309,7 +309,7 @@ fn generic_xdp_stands_in_for_native() -> Result<()> {
 #[test]
 fn zero_copy_is_tried_unless_it_is_turned_off() -> Result<()> {
     let node_settings = vec![(1, "wire.zero_copy=false".parse()?)];
-    let lab = TestLab::exactly(&Spec { node_settings, wire: Wire::Xdp, ..spec(3, &[])? })?;
+    let lab = TestLab::exactly(&Spec { calm: true, node_settings, wire: Wire::Xdp, ..spec(3, &[])? })?;
     lab.expect_logged(0, "on native XDP, in copy mode, since its driver has no other")?;
     lab.expect_logged(1, "on native XDP, in copy mode, without trying zero copy")
 }

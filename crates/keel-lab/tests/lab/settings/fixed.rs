@@ -32,7 +32,7 @@ const DISAGREEMENTS: [(&str, &[&str]); 6] = [
 
 #[test]
 fn a_node_that_disagrees_does_not_join() -> Result<()> {
-    let lab = TestLab::up(3, &CLUSTER)?;
+    let lab = TestLab::calm(3, &CLUSTER)?;
     for (named, changes) in DISAGREEMENTS {
         expect_node_refused(&lab, changes, &[&format!("`{named}`"), "was created with"])?;
     }

@@ -7,12 +7,12 @@ use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
 use keel_lab::addresses::{Network, Side};
 use keel_lab::cluster::node_name;
-use keel_lab::system::{command, wait};
-use nix::sched::{CpuSet, sched_getaffinity};
+use keel_lab::system::{command, cpus, wait};
 use nix::unistd::Pid;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{UdpFlow, receive, udp};
+use crate::support::throttle::Throttle;
 use crate::support::{QUIET, TestLab, server, spec, subscriber};
 
 const SHARDS: usize = 12;
@@ -22,7 +22,7 @@ const SUBSCRIBERS: u8 = 60;
 
 #[test]
 fn ports_threads_and_tables_are_as_configured() -> Result<()> {
-    let allowed = allowed_cpus(Pid::from_raw(0))?;
+    let allowed = cpus::of(Pid::from_raw(0))?;
     let cpus = [allowed[allowed.len() - 1], allowed[0]];
     let settings = [
         "node.port=7500",
@@ -59,27 +59,37 @@ fn ports_threads_and_tables_are_as_configured() -> Result<()> {
 /// An I/O thread works while copies are made, so each fault brings it in.
 #[test]
 fn an_io_thread_has_its_cpu_and_flows_survive_faults_that_wake_it() -> Result<()> {
-    let allowed = allowed_cpus(Pid::from_raw(0))?;
+    let allowed = cpus::of(Pid::from_raw(0))?;
     let (worker, io) = (allowed[allowed.len() / 2], allowed[allowed.len() / 2 - 1]);
     let mut spec = spec(3, &[])?;
     for setting in [format!("node.cpus=[{worker}]"), format!("node.io_cpus=[{io}]")] {
         spec.node_settings.push((0, setting.parse()?));
     }
     let lab = TestLab::exactly(&spec)?;
-    assert_eq!(allowed_cpus(lab.thread(0, "io-0")?)?, [io]);
+    assert_eq!(cpus::of(lab.thread(0, "io-0")?)?, [io]);
+    let bind = |host| udp(&lab, Side::Inside, subscriber(host, 999));
+    let (idle, mut ports) = ((100..200).map(bind).collect::<Result<Vec<_>>>()?, 1..);
+    wait::until("enough flows for a long copy", || {
+        for port in ports.by_ref().take(10) {
+            idle.iter().try_for_each(|socket| socket.send_to(b"", server(250, port)).map(drop))?;
+        }
+        ensure!(lab.cluster().status()?.flows >= 40_000, "there are fewer");
+        Ok(())
+    })?;
     let (cluster, traffic) = (lab.cluster(), start_load(&lab)?);
     let at_start = lab.counter("sends_offloaded")?;
-    // On a busy machine the thread may not get its CPU before so small a copy has ended.
-    for attempt in 0.. {
-        ensure!(attempt < 10, "the I/O thread has sent nothing");
-        lab.kill_and_wait(1)?;
-        expect_service(&traffic)?;
-        cluster.restart(1)?;
-        lab.wait_until_settled()?;
-        if lab.counter("sends_offloaded")? > at_start {
-            break;
-        }
-    }
+    // The thread might not get its CPU before a small copy had ended. So the copy is larger, and is held back until then.
+    let throttle = Throttle::new(&lab, 0, &[2])?;
+    cluster.kill(1)?;
+    wait::until("the I/O thread to send", || {
+        ensure!(lab.counter("sends_offloaded")? > at_start, "it has sent nothing");
+        Ok(())
+    })?;
+    throttle.release()?;
+    cluster.wait_until_protected_without(1)?;
+    expect_service(&traffic)?;
+    cluster.restart(1)?;
+    lab.wait_until_settled()?;
     expect_promises_kept(&lab, traffic)
 }
 
@@ -105,11 +115,6 @@ fn the_log_is_kept_for_as_many_days_as_configured() -> Result<()> {
     Ok(())
 }
 
-fn allowed_cpus(thread: Pid) -> Result<Vec<usize>> {
-    let allowed = sched_getaffinity(thread)?;
-    Ok((0..CpuSet::count()).filter(|&cpu| allowed.is_set(cpu) == Ok(true)).collect())
-}
-
 /// By the name of the thread, on the first node.
 fn cpus_of_workers(lab: &TestLab) -> Result<BTreeMap<String, Vec<usize>>> {
     let pid = lab.cluster().node_daemon(0).pid().context("the node is not running")?;
@@ -119,7 +124,7 @@ fn cpus_of_workers(lab: &TestLab) -> Result<BTreeMap<String, Vec<usize>>> {
         let name = fs::read_to_string(thread.path().join("comm")).unwrap_or_default();
         if name.starts_with("worker-") {
             let id = Pid::from_raw(thread.file_name().to_string_lossy().parse()?);
-            workers.insert(name.trim().to_owned(), allowed_cpus(id)?);
+            workers.insert(name.trim().to_owned(), cpus::of(id)?);
         }
     }
     Ok(workers)

@@ -28,7 +28,7 @@ fn datagrams_are_as_long_as_the_mtu_and_the_offload_allow() -> Result<()> {
     let node_settings = [(0, narrow), (0, singly), (1, narrow), (2, singly)];
     let node_settings =
         node_settings.iter().map(|&(node, it)| Ok((node, it.parse()?))).collect::<Result<_>>()?;
-    let lab = TestLab::exactly(&Spec { node_settings, ..spec(NODES, &[])? })?;
+    let lab = TestLab::exactly(&Spec { calm: true, node_settings, ..spec(NODES, &[])? })?;
     let open = |host| UdpFlow::open(&lab, subscriber(host, 1000), server(host, 1000));
     let flows = (1..=24).map(open).collect::<Result<Vec<_>>>()?;
     let injector = |node| Injector::new(&lab, &lab.router(Side::Inside), Side::Inside, node);
@@ -72,7 +72,7 @@ fn datagrams_are_as_long_as_the_mtu_and_the_offload_allow() -> Result<()> {
 #[test]
 fn flows_and_echoes_spread_over_the_source_ports_and_only_the_nodes_own_frames_have_priority() -> Result<()> {
     const CS6: u8 = 48;
-    let lab = TestLab::up(NODES, &["wire.source_ports=3"])?;
+    let lab = TestLab::calm(NODES, &["wire.source_ports=3"])?;
     let open =
         |host| UdpFlow::open(&lab, subscriber(host, 1000), server(host % 7 + 1, 1000 + u16::from(host)));
     let flows = (1..=48).map(open).collect::<Result<Vec<_>>>()?;

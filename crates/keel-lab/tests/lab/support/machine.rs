@@ -9,9 +9,11 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use keel_lab::system::cpus;
 use keel_lab::traffic;
-use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::Pid;
+
+use super::Kind;
 
 const NAP: Duration = Duration::from_millis(1);
 /// Any sleep may take so much longer.
@@ -32,10 +34,11 @@ pub struct StallWatch {
 }
 
 impl StallWatch {
+    /// Only a timed test may have one.
     pub fn start() -> Result<Self> {
-        let allowed = sched_getaffinity(Pid::from_raw(0))?;
+        Kind::Timed.declare()?;
         let mut watch = Self { stalls: Arc::default(), is_over: Arc::default(), threads: Vec::new() };
-        for cpu in (0..CpuSet::count()).filter(|&cpu| allowed.is_set(cpu) == Ok(true)) {
+        for cpu in cpus::of(Pid::this())? {
             let (stalls, is_over) = (watch.stalls.clone(), watch.is_over.clone());
             watch.threads.push(thread::spawn(move || {
                 keel_io::pin(cpu).expect("this CPU is allowed");

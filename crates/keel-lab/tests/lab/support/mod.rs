@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod collector;
 pub mod intruder;
+mod kind;
 pub mod machine;
 pub mod nftables;
 pub mod packets;
@@ -11,6 +12,7 @@ pub mod prometheus;
 pub mod promises;
 pub mod sockets;
 mod steady;
+pub mod throttle;
 pub mod tshark;
 mod turn;
 mod variation;
@@ -29,6 +31,7 @@ use keel_lab::system::wait;
 use keel_lab::{Lab, Spec};
 use nix::unistd::Pid;
 
+pub use self::kind::Kind;
 pub use self::steady::{Calm, SteadyLab, steadily};
 pub use self::turn::Turn;
 pub use self::variation::FIXED_TIMERS;
@@ -96,16 +99,22 @@ impl TestLab {
         Self::of(&spec(nodes, settings)?)
     }
 
+    /// For a test that has no fault and tests no timing. No stall of the machine can cause a failover, and it refuses faults.
+    pub fn calm(nodes: usize, settings: &[&str]) -> Result<Self> {
+        Self::of(&Spec { calm: true, ..spec(nodes, settings)? })
+    }
+
     pub fn of(spec: &Spec) -> Result<Self> {
         Self::exactly(&variation::vary(spec)?)
     }
 
     /// With nothing varied, for a test that is about Keel's defaults or is measured against them.
     pub fn exactly(spec: &Spec) -> Result<Self> {
-        let turn = Turn::take()?;
+        let turn = Turn::take_for(if spec.calm { Kind::Calm } else { Kind::Strict })?;
+        let spec = Spec { server_cpus: kind::set_cpus_aside()?, ..spec.clone() };
         // scripts/run-apart reads this, and the line at the end.
         println!("A lab starts.");
-        Ok(Self { lab: Lab::up(&unique_name(), spec)?, _turn: turn })
+        Ok(Self { lab: Lab::up(&unique_name(), &spec)?, _turn: turn })
     }
 
     /// The node that owns the flow from this subscriber's address and port.
@@ -220,8 +229,11 @@ impl TestLab {
     }
 
     fn expect_only_warnings(&self, is_expected: impl Fn(&String) -> bool) -> Result<()> {
+        let is_calm = self.cluster().site().is_calm();
         wait::until("the warnings to end", || {
-            let warnings = self.cluster().status()?.warnings;
+            let mut warnings = self.cluster().status()?.warnings;
+            // Keel rightly warns of a calm lab's timers.
+            warnings.retain(|warning| !(is_calm && warning.contains("over 300")));
             ensure!(warnings.iter().all(&is_expected), "there are {warnings:?}");
             Ok(())
         })

@@ -12,8 +12,8 @@ use jiff::Timestamp;
 use keel_lab::addresses::Side;
 use keel_lab::cluster::node_name;
 
-use super::TestLab;
 use super::machine::StallWatch;
+use super::{Kind, TestLab};
 
 /// The ceiling of the failure timeout, and of BFD's detection time.
 const LONGEST_SILENCE: Duration = Duration::from_millis(150);
@@ -43,6 +43,7 @@ impl Calm {
 }
 
 pub fn steadily(up: impl Fn() -> Result<TestLab>, test: impl Fn(&SteadyLab) -> Result<()>) -> Result<()> {
+    Kind::Timed.declare()?;
     let lab = up()?;
     test(&SteadyLab { watch: StallWatch::start()?, first_proposal: longest_proposal(&lab)?, lab })
 }

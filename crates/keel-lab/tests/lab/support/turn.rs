@@ -12,6 +12,8 @@ use keel_lab::system::wait::{self, PATIENCE};
 use nix::sys::signal::{Signal, kill, raise};
 use nix::unistd::Pid;
 
+use super::Kind;
+
 /// Several times what the longest test takes on two cores.
 const LIMIT: Duration = Duration::from_secs(600);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -27,6 +29,11 @@ static TURN_ENDED: Condvar = Condvar::new();
 
 impl Turn {
     pub fn take() -> Result<Self> {
+        Self::take_for(Kind::Strict)
+    }
+
+    pub(super) fn take_for(kind: Kind) -> Result<Self> {
+        kind.declare()?;
         static CATCH: Once = Once::new();
         CATCH.call_once(|| wait::catch_interrupts().expect("these signals can be caught"));
         // The upper limit is for open files: every flow of every test is a socket of this process.

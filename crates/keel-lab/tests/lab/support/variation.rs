@@ -12,20 +12,15 @@ const WORKERS: [&[usize]; 5] = [&[1], &[2], &[1, 2, 3], &[3, 1, 2], &[2, 4, 1]];
 /// Tests pick any node to fail, and expect it to have had its part of the flows.
 const EVEN_SHARES: &str = "node.weight=1";
 const COPIES: [usize; 3] = [2, 2, 3];
-/// No timeout is shorter than its default, and no hold comes near [`QUIET`](super::QUIET).
-const TIMERS: [&[&str]; 4] = [
+/// No hold comes near [`QUIET`](super::QUIET).
+const TIMERS: [&[&str]; 3] = [
     &[],
     &["cluster.heartbeat_ms=5", "cluster.hold_ms=150", "node.round_us=200"],
-    &["cluster.heartbeat_ms=20", "cluster.failure_timeout_ms=70", "cluster.hold_ms=300"],
-    &["cluster.failure_timeout_ms=120", "wire.bfd_interval_ms=25", "wire.bfd_multiplier=3"],
+    &["cluster.heartbeat_ms=20", "cluster.hold_ms=300"],
 ];
 
-/// How many of those rows are no easier than the defaults.
+/// How many of those rows are no easier than the defaults. Only a calm lab may get another, or a third copy.
 const STRICT_TIMERS: usize = 2;
-
-/// The modules that may get longer timers or a third copy. The others hold Keel to its promises through faults or
-/// floods, which either would make easier.
-const CALM_TESTS: [&str; 4] = ["flow_listing", "settings", "start_up_errors", "untrusted_senders"];
 
 /// Timers that adapt would hide a load that made heartbeats or BFD ever later. So tests of load run with these too.
 pub const FIXED_TIMERS: [&str; 6] = [
@@ -40,7 +35,6 @@ pub const FIXED_TIMERS: [&str; 6] = [
 /// `spec` with this test's variation beneath its own settings.
 pub fn vary(spec: &Spec) -> Result<Spec> {
     let test = thread::current().name().context("start the lab on the test's own thread")?.to_owned();
-    let is_fault_test = test.split("::").next().is_none_or(|module| !CALM_TESTS.contains(&module));
     let mut dice = hash(&(test + &env::var("KEEL_VARIATION").unwrap_or_default()));
     let mut roll = |sides: usize| {
         let side = dice % sides;
@@ -49,9 +43,9 @@ pub fn vary(spec: &Spec) -> Result<Spec> {
     };
     let workers: Vec<_> = WORKERS[roll(WORKERS.len())].iter().cycle().take(spec.nodes).collect();
     let copies = format!("cluster.copies={}", COPIES[roll(COPIES.len())].min(spec.nodes));
-    let shared = match is_fault_test {
-        true => TIMERS[roll(STRICT_TIMERS)].to_vec(),
-        false => [TIMERS[roll(TIMERS.len())], &[&copies]].concat(),
+    let shared = match spec.calm {
+        false => TIMERS[roll(STRICT_TIMERS)].to_vec(),
+        true => [TIMERS[roll(TIMERS.len())], &[&copies]].concat(),
     };
     // The test harness shows this only for a test that failed.
     println!("Unless the test sets them itself, the nodes have {workers:?} workers and {shared:?}.");

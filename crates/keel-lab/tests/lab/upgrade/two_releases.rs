@@ -119,6 +119,7 @@ fn expect_stays_out(lab: &TestLab, node: usize, program: &Path, why: &str) -> Re
 }
 
 fn a_cluster_is_upgraded_under_load_through_a_kill_and_a_rollback(upgrade: Upgrade) -> Result<()> {
+    crate::support::Kind::Timed.declare()?;
     let [old, new] = upgrade.programs("keel")?;
     let lab = TestLab::exactly(&Spec { keel: old.clone(), ..spec(4, &["log.directory=blocks"])? })?;
     let (cluster, traffic) = (lab.cluster(), Traffic::start(&lab, LOAD)?);
