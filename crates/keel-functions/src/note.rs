@@ -21,6 +21,10 @@ pub enum Note {
     DatagramsReassembled,
     /// They had not, and the rest were thrown away, to make room or because they were too old.
     DatagramsGivenUp,
+    /// A fragment that had waited went into a whole datagram.
+    FragmentsJoined,
+    /// A fragment was a repeat, or its datagram was given up or contradicted.
+    DropFragment,
     /// A packet left in fragments.
     PacketsFragmented,
     /// A packet of one of `firewall.pass_protocols` was passed on.

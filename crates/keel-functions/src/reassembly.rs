@@ -51,6 +51,7 @@ pub(crate) struct Reassembly {
     partials: HashMap<Key, Partial>,
     by_age: BTreeMap<u64, Key>,
     begun: u64,
+    waiting: usize,
     charged: usize,
 }
 
@@ -66,32 +67,41 @@ impl Reassembly {
         let key = (realm, fragment.identity);
         let earlier = self.take(&key);
         let is_stale = |partial: &Partial| !(0..=PATIENCE_MS).contains(&now.millis_since(partial.began));
-        notes.add(Note::DatagramsGivenUp, earlier.as_ref().is_some_and(is_stale).into());
+        earlier.iter().filter(|partial| is_stale(partial)).for_each(|partial| partial.give_up(notes));
         let mut partial = earlier.filter(|partial| !is_stale(partial)).unwrap_or_else(|| {
             self.begun += 1;
             Partial { number: self.begun, began: now, ..Partial::default() }
         });
-        partial.add(fragment)?;
+        let waited = partial.pieces.len();
+        partial.add(fragment).inspect_err(|_| notes.add(Note::DropFragment, waited))?;
+        notes.add(Note::DropFragment, (partial.pieces.len() == waited).into());
         if partial.is_complete() {
             notes.count(Note::DatagramsReassembled);
+            notes.add(Note::FragmentsJoined, waited);
             return partial.join().map(Some);
         }
         while self.charged + partial.charged > BYTES
             && let Some((_, oldest)) = self.by_age.pop_first()
         {
-            self.take(&oldest);
-            notes.count(Note::DatagramsGivenUp);
+            self.take(&oldest).inspect(|partial| partial.give_up(notes));
         }
         self.charged += partial.charged;
+        self.waiting += partial.pieces.len();
         self.by_age.insert(partial.number, key);
         self.partials.insert(key, partial);
         Ok(None)
+    }
+
+    /// How many fragments wait for the rest of their datagrams.
+    pub fn waiting(&self) -> usize {
+        self.waiting
     }
 
     fn take(&mut self, key: &Key) -> Option<Partial> {
         let partial = self.partials.remove(key)?;
         self.by_age.remove(&partial.number);
         self.charged -= partial.charged;
+        self.waiting -= partial.pieces.len();
         Some(partial)
     }
 }
@@ -123,6 +133,11 @@ impl Partial {
         self.largest_piece = self.largest_piece.max(header.len() + payload.len());
         self.charged += payload.len() + OVERHEAD;
         Ok(())
+    }
+
+    fn give_up(&self, notes: &mut Tally<Note>) {
+        notes.count(Note::DatagramsGivenUp);
+        notes.add(Note::DropFragment, self.pieces.len());
     }
 
     fn is_complete(&self) -> bool {

@@ -86,6 +86,8 @@ pub enum Promise {
     FailClosed,
     /// The log of port blocks does not name the subscriber who used a port, or names another too.
     Attribution,
+    /// A packet that a node took was neither sent nor counted as dropped.
+    Accounting,
     /// The faults had stopped, and the cluster did not come back; or a cut lasted, and the map did not come to rest.
     Recovery,
 }

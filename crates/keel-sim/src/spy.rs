@@ -353,6 +353,10 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.refit(side, packet, emit)
     }
 
+    fn consumed(&self) -> Option<u64> {
+        self.middlebox.consumed()
+    }
+
     fn take_splice(&mut self) -> Option<keel_state::Splice> {
         self.middlebox.take_splice()
     }

@@ -14,16 +14,30 @@ pub enum Event {
     PacketsLooped,
     /// A packet was sent on towards its shard's owner.
     PacketsHandedOff,
+    /// A packet, or its headers, came from another worker: of this node, or of another.
+    PacketsHandedIn,
     /// A packet that had passed the gate of a peer without routers went to this node's wire.
     PacketsSentForPeers,
     /// A packet stayed here, and only its headers were handed off.
     PacketsParked,
     /// A parked packet got no verdict in time. Usually the owner has dropped it, and counted the reason.
     PacketsUnanswered,
-    /// A verdict came for no parked packet, since it was late or repeated.
+    /// The headers of a parked packet passed the gate, or their verdict was passed on to the worker that has the packet.
+    VerdictsSent,
+    /// A verdict came, for this worker or for another of its node.
+    VerdictsReceived,
+    /// A verdict came after its packet had been given up. The packet is counted as [`DropStale`](Self::DropStale).
     VerdictsUnmatched,
     /// A packet was handed off whole, because as many of its shard's were parked as may be.
     ParkingFull,
+    /// The function made a packet, such as a fragment or an ICMP error, or a report for the node.
+    Emitted,
+    /// Such a report passed the gate.
+    ReportsReleased,
+    /// The function took a packet, and emitted others in its place.
+    PacketsReplaced,
+    /// The function took a packet, and emitted none. It may keep a fragment, or read the answer to a probe of its own.
+    PacketsConsumed,
     /// The map names no owner for the packet's shard.
     DropNoOwner,
     /// The packet went from node to node without finding its owner.
@@ -52,6 +66,8 @@ pub enum Event {
     DropUnacknowledged,
     /// The packet's transaction was refused.
     DropRefused,
+    /// A parked packet's headers came without a ticket. That is a bug.
+    DropNoTicket,
     /// A transaction contradicted its shard's other records, or was too large for a batch, and so changed nothing. That is a bug.
     TransactionsRefused,
     /// A batch was added to a log.

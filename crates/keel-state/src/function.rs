@@ -170,6 +170,12 @@ pub trait NetworkFunction {
         Ok(())
     }
 
+    /// If it keeps count of them: how many packets it has [taken](Fate::Taken) on purpose with none emitted in their place. The engine
+    /// takes any others for [unaccounted](crate::Engine::unaccounted).
+    fn consumed(&self) -> Option<u64> {
+        None
+    }
+
     /// For a record that packets keep alive: by how much each puts off its deadline. Such a record does not expire while its shard
     /// cannot forward, nor until the shard has served for this long again (rule 9). Any other is due at its deadline.
     fn idle_timeout(&self, _record: &Self::Record) -> Option<Timeout> {

@@ -18,8 +18,8 @@ use crate::owner::Verdict;
 use crate::parked::{Stored, Ticket};
 use crate::{Event, Member, NetworkFunction, Output, Settings, ShardId, Tally, Time};
 
-/// A shard's verdicts come in order, unless the network reorders them. So a packet is given up once one that was parked this much
-/// later has been answered. Otherwise a flood that the owner drops would take all the room for a whole hold.
+/// Verdicts on headers that went the same way come in order, unless the network reorders them. So a packet is given up once one that
+/// was parked this much later has been answered. Otherwise a flood that the owner drops would take all the room for a whole hold.
 const REORDERING: Duration = Duration::from_millis(20);
 /// Flows share this many counts of parked packets, by their hash.
 const FLOW_BITS: u32 = 14;
@@ -50,11 +50,26 @@ struct Parked {
     flow: Option<u16>,
 }
 
+impl Parked {
+    /// Leaves its place empty.
+    #[inline(always)]
+    fn take(&mut self) -> Self {
+        Self { packet: self.packet.take(), ..*self }
+    }
+
+    #[inline(always)]
+    fn is_over(&self, is_too_late: impl Fn(Time) -> bool) -> bool {
+        self.packet.is_none() || is_too_late(self.since)
+    }
+}
+
 /// One shard's parked packets, in the order of their tickets.
 struct Queue {
     packets: VecDeque<Parked>,
     /// The number of the first.
     first: u64,
+    /// Those that were parked before the shard's route last [changed](Parking::reroute), each with its number.
+    earlier: VecDeque<(u64, Parked)>,
     bytes: usize,
     buffers: usize,
 }
@@ -65,7 +80,7 @@ impl Queue {
         let mut hasher = DefaultHasher::new();
         (me, shard).hash(&mut hasher);
         let first = (worker as u64) << WORKER_SHIFT | hasher.finish() >> (u64::BITS - WORKER_SHIFT + 1);
-        Self { packets: VecDeque::new(), first, bytes: 0, buffers: 0 }
+        Self { packets: VecDeque::new(), first, earlier: VecDeque::new(), bytes: 0, buffers: 0 }
     }
 }
 
@@ -123,6 +138,15 @@ impl Parking {
     /// Says how many more of the wire's buffers the worker could keep.
     pub fn offer_buffers(&mut self, free: usize) {
         self.most_buffers = self.buffers + free;
+    }
+
+    /// Says that a shard's next headers may go another way. They may then overtake those that are on their way, by as long as a change
+    /// of owner takes. So their verdicts say nothing of those packets, which wait for their own until they are stale.
+    pub fn reroute(&mut self, shard: ShardId) {
+        let Queue { packets, first, earlier, .. } = &mut self.queues[shard.index()];
+        let numbers = *first..;
+        *first += packets.len() as u64;
+        earlier.extend(numbers.zip(packets.drain(..)).filter(|(_, parked)| parked.packet.is_some()));
     }
 
     /// Whether [`wants`](Self::wants) is worth asking.
@@ -206,10 +230,19 @@ impl Parking {
     ) -> Result<(), Malformed> {
         while Verdict::is_next(datagram) {
             self.prefetch_next(datagram);
-            for _ in 0..PREFETCHED {
-                let Some(verdict) = Verdict::read(datagram)? else { break };
-                self.obey(now, verdict, tally, &mut way_out, output);
-            }
+            let mut left = PREFETCHED;
+            let outcome = loop {
+                match Verdict::read(datagram) {
+                    Ok(Some(verdict)) => self.obey(now, verdict, tally, &mut way_out, output),
+                    end => break end.map(drop),
+                }
+                left -= 1;
+                if left == 0 {
+                    break Ok(());
+                }
+            };
+            tally.add(Event::VerdictsReceived, PREFETCHED - left);
+            outcome?;
         }
         Ok(())
     }
@@ -237,28 +270,73 @@ impl Parking {
         output: &mut impl Output,
     ) {
         let shard = verdict.shard;
-        let Some((at, &Parked { since, headers_len, .. })) = self.find(&verdict) else {
-            let parked_by = (verdict.number >> WORKER_SHIFT) as usize;
-            if parked_by != self.worker && parked_by < self.workers {
-                return verdict.pass_to(parked_by, output);
-            }
-            return tally.count(Event::VerdictsUnmatched);
+        let Some((at, &Parked { since, .. })) = self.find(&verdict) else {
+            return self.obey_earlier(now, verdict, tally, way_out, output);
         };
-        let (mut packet, stale_at) = (self.take(shard, at).expect("it was just found"), since + self.hold);
+        let parked = self.queues[shard.index()].packets[at].take();
+        self.send(now, verdict, parked, tally, way_out, output);
+        self.give_up(shard, tally, |parked_at| since.since(parked_at) > REORDERING);
+    }
+
+    /// For a verdict on a packet that was parked before its shard's route changed, here or by another worker, or has been given up.
+    #[cold]
+    #[inline(never)]
+    fn obey_earlier(
+        &mut self,
+        now: Time,
+        verdict: Verdict<'_>,
+        tally: &mut Tally<Event>,
+        way_out: &mut WayOut<'_, impl NetworkFunction>,
+        output: &mut impl Output,
+    ) {
+        let parked = self.queues.get_mut(verdict.shard.index()).and_then(|Queue { earlier, .. }| {
+            let at = earlier.binary_search_by_key(&verdict.number, |&(number, _)| number).ok()?;
+            Some(earlier[at].1.take()).filter(|parked| parked.packet.is_some())
+        });
+        let parked_by = (verdict.number >> WORKER_SHIFT) as usize;
+        if let Some(parked) = parked {
+            self.send(now, verdict, parked, tally, way_out, output);
+        } else if parked_by != self.worker && parked_by < self.workers {
+            tally.count(Event::VerdictsSent);
+            verdict.pass_to(parked_by, output);
+        } else {
+            // Its owner let it pass, so nobody else has counted it as dropped.
+            tally.count(Event::VerdictsUnmatched);
+            tally.count(Event::DropStale);
+        }
+    }
+
+    #[inline(always)]
+    fn send(
+        &mut self,
+        now: Time,
+        verdict: Verdict<'_>,
+        parked: Parked,
+        tally: &mut Tally<Event>,
+        way_out: &mut WayOut<'_, impl NetworkFunction>,
+        output: &mut impl Output,
+    ) {
+        let (headers_len, stale_at) = (parked.headers_len.into(), parked.since + self.hold);
+        let mut packet = self.vacate(verdict.shard, parked).expect("it was just found");
         if now > stale_at {
             tally.count(Event::DropStale);
         } else {
-            way_out.transmit(verdict.release(&mut packet, headers_len.into(), stale_at), output);
+            way_out.transmit(verdict.release(&mut packet, headers_len, stale_at), tally, output);
         }
         self.recycle(packet);
-        self.give_up(shard, tally, |parked_at| since.since(parked_at) > REORDERING);
     }
 
     /// Gives up every packet that has gone stale.
     pub fn sweep(&mut self, now: Time, tally: &mut Tally<Event>) {
         let hold = self.hold;
+        let is_stale = |parked_at| now.since(parked_at) > hold;
         for shard in (0..self.queues.len()).map(|shard| ShardId(shard as u16)) {
-            self.give_up(shard, tally, |parked_at| now.since(parked_at) > hold);
+            while let Some((_, parked)) =
+                self.queues[shard.index()].earlier.pop_front_if(|(_, parked)| parked.is_over(is_stale))
+            {
+                self.discard(shard, parked, tally);
+            }
+            self.give_up(shard, tally, is_stale);
         }
     }
 
@@ -271,11 +349,10 @@ impl Parking {
         parked.packet.is_some().then_some((at, parked))
     }
 
+    /// Frees the room of a packet that has been taken out of its queue.
     #[inline(always)]
-    fn take(&mut self, shard: ShardId, at: usize) -> Option<Stored> {
-        let queue = &mut self.queues[shard.index()];
-        let parked = &mut queue.packets[at];
-        let packet = parked.packet.take()?;
+    fn vacate(&mut self, shard: ShardId, parked: Parked) -> Option<Stored> {
+        let (queue, packet) = (&mut self.queues[shard.index()], parked.packet?);
         let (bytes, buffers) = packet.size();
         (queue.bytes, queue.buffers) = (queue.bytes - bytes, queue.buffers - buffers);
         if let Some(flow) = parked.flow {
@@ -288,15 +365,19 @@ impl Parking {
     /// Clears the front of a queue of packets that have left, and of those for which it `is_too_late`.
     #[inline(always)]
     fn give_up(&mut self, shard: ShardId, tally: &mut Tally<Event>, is_too_late: impl Fn(Time) -> bool) {
-        let is_over = |parked: &Parked| parked.packet.is_none() || is_too_late(parked.since);
-        while self.queues[shard.index()].packets.front().is_some_and(is_over) {
-            if let Some(packet) = self.take(shard, 0) {
-                tally.count(Event::PacketsUnanswered);
-                self.recycle(packet);
-            }
-            let queue = &mut self.queues[shard.index()];
-            queue.packets.pop_front();
+        while let queue = &mut self.queues[shard.index()]
+            && let Some(parked) = queue.packets.pop_front_if(|parked| parked.is_over(&is_too_late))
+        {
             queue.first = queue.first.wrapping_add(1);
+            self.discard(shard, parked, tally);
+        }
+    }
+
+    #[inline(always)]
+    fn discard(&mut self, shard: ShardId, parked: Parked, tally: &mut Tally<Event>) {
+        if let Some(packet) = self.vacate(shard, parked) {
+            tally.count(Event::PacketsUnanswered);
+            self.recycle(packet);
         }
     }
 
@@ -312,8 +393,11 @@ impl Parking {
 
 impl Hash for Parking {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        for Queue { packets, first, bytes: _, buffers: _ } in &self.queues {
+        for Queue { packets, first, earlier, bytes: _, buffers: _ } in &self.queues {
             (first, packets.len()).hash(hasher);
+            for (number, parked) in earlier {
+                parked.packet.iter().for_each(|packet| (number, packet.bytes()).hash(hasher));
+            }
             packets.iter().for_each(|parked| parked.packet.as_ref().map(Stored::bytes).hash(hasher));
         }
     }

@@ -12,6 +12,8 @@ pub(crate) struct PacketQueue<L> {
     head: usize,
     /// It can fall a little below zero, since a packet may grow once it has been admitted.
     limit: isize,
+    /// Packets that were [offered](Self::offer) and found no room, for whoever counts them to take.
+    pub turned_away: usize,
     labels: std::marker::PhantomData<L>,
 }
 
@@ -24,6 +26,7 @@ impl<L: FromBytes + IntoBytes + Immutable> PacketQueue<L> {
             bytes: Vec::new(),
             head: 0,
             limit: limit.try_into().unwrap_or(isize::MAX),
+            turned_away: 0,
             labels: std::marker::PhantomData,
         }
     }
@@ -74,7 +77,9 @@ impl<L: FromBytes + IntoBytes + Immutable> PacketQueue<L> {
 
     /// Queues a copy of `packet` if there is room, and returns whether there was.
     pub fn offer(&mut self, packet: &[u8], label: L) -> bool {
-        self.has_room_for(packet) && self.push(packet, |_| Ok::<_, ()>(label)).is_ok()
+        let fits = self.has_room_for(packet) && self.push(packet, |_| Ok::<_, ()>(label)).is_ok();
+        self.turned_away += usize::from(!fits);
+        fits
     }
 
     /// The packets, oldest first.

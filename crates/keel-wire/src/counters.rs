@@ -10,6 +10,8 @@ use strum::{IntoStaticStr, VariantArray};
 pub enum Counter {
     /// An IPv4 packet came from a router.
     PacketsIn,
+    /// A packet came in its buffer from another worker of this node.
+    PacketsHandedIn,
     /// A packet went to a router.
     PacketsOut,
     /// Bytes of the packets that were queued for routers, from their IP headers on.
@@ -28,6 +30,10 @@ pub enum Counter {
     DropNoRoute,
     /// The packet was released in time, but the node stalled before it could be sent (rule 10).
     DropStaleAtWire,
+    /// The packet has been counted as sent, but the card had not taken it from the ring when it went stale (rule 10).
+    DropStaleInRing,
+    /// The packet, its headers or its verdict was in a datagram for another node, which could not be sent, or not in time.
+    DropUnsentToPeer,
     /// The packet could not be sent, usually because the socket's buffer was full.
     DropSendFailed,
     /// The queue to another worker of this node was full, or the node stalled before the packet was put in it.

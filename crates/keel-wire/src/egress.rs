@@ -173,6 +173,14 @@ impl Egress {
         Some((self.outlet.send_queue()?, &mut self.tally))
     }
 
+    /// After a [`flush`](Self::flush): how many packets it has sent, has counted as dropped instead, or has left to an I/O thread.
+    pub fn accounted(&self) -> u64 {
+        use Counter::{DropNoRoute, DropSendFailed, DropStaleAtWire, PacketsOut};
+        let counts = [PacketsOut, DropNoRoute, DropStaleAtWire, DropSendFailed].map(|it| self.tally.get(it));
+        let in_flight = if let Outlet::Vxlan(it) = &self.outlet { it.queue.frames_in_flight() } else { 0 };
+        counts.iter().sum::<u64>() + in_flight as u64
+    }
+
     /// What it has counted.
     pub fn tally(&self) -> &Tally<Counter> {
         &self.tally

@@ -35,8 +35,15 @@ pub struct Departure {
 pub enum Contents {
     /// So many frames for a router.
     Frames(usize),
-    /// So many datagrams for a node, and what their bytes are for.
-    Datagrams(usize, [(Counter, usize); 2]),
+    /// Datagrams for a node.
+    Datagrams {
+        /// How many they are.
+        count: usize,
+        /// The packets and verdicts in them.
+        packets: usize,
+        /// What their bytes are for.
+        bytes: [(Counter, usize); 2],
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -64,11 +71,23 @@ impl Contents {
             (Self::Frames(frames), Outcome::Sent) => tally.add(Counter::PacketsOut, frames),
             (Self::Frames(frames), Outcome::Stale) => tally.add(Counter::DropStaleAtWire, frames),
             (Self::Frames(frames), Outcome::Failed) => tally.add(Counter::DropSendFailed, frames),
-            (Self::Datagrams(_, bytes), Outcome::Sent) => {
+            (Self::Datagrams { bytes, .. }, Outcome::Sent) => {
                 bytes.into_iter().for_each(|(purpose, bytes)| tally.add(purpose, bytes));
             }
-            (Self::Datagrams(datagrams, _), _) => tally.add(Counter::MessagesUnsent, datagrams),
+            (Self::Datagrams { count, .. }, _) => self.count_unsent(count, tally),
         }
+    }
+
+    /// For so many of its datagrams. Unless that is all, each is taken to have had an equal share of the packets.
+    pub(crate) fn count_unsent(self, unsent: usize, tally: &mut Tally<Counter>) {
+        if let Self::Datagrams { count, packets, .. } = self {
+            tally.add(Counter::MessagesUnsent, unsent);
+            tally.add(Counter::DropUnsentToPeer, (packets * unsent.min(count)).div_ceil(count));
+        }
+    }
+
+    fn frames(self) -> usize {
+        if let Self::Frames(frames) = self { frames } else { 0 }
     }
 }
 
@@ -84,6 +103,7 @@ struct Rings {
     unsent: Producer<(Departure, Vec<u8>)>,
     done: Consumer<(Contents, Outcome, Vec<u8>)>,
     in_flight: usize,
+    frames_in_flight: usize,
     /// How many trains the worker's current round has left to the I/O thread.
     in_round: usize,
     /// Buffers that have come back.
@@ -111,12 +131,24 @@ impl SendQueue {
     pub fn drain(&mut self) -> io::Result<Drain> {
         let ((to_thread, unsent), (to_worker, done)) =
             (RingBuffer::new(IN_FLIGHT), RingBuffer::new(IN_FLIGHT));
-        self.rings = Some(Rings { unsent: to_thread, done, in_flight: 0, in_round: 0, spare: Vec::new() });
+        self.rings = Some(Rings {
+            unsent: to_thread,
+            done,
+            in_flight: 0,
+            frames_in_flight: 0,
+            in_round: 0,
+            spare: Vec::new(),
+        });
         Ok(Drain {
             sockets: self.sockets.iter().map(Socket::try_clone).collect::<Result<_, _>>()?,
             unsent,
             done: to_worker,
         })
+    }
+
+    /// How many frames for routers are with the I/O thread, and so not counted yet.
+    pub(crate) fn frames_in_flight(&self) -> usize {
+        self.rings.as_ref().map_or(0, |rings| rings.frames_in_flight)
     }
 
     /// Leaves sends to the I/O thread, which must stay awake until [`take_back`](Self::take_back) has returned.
@@ -152,6 +184,7 @@ impl SendQueue {
                     "the ring has room for all that are in flight"
                 );
                 rings.in_flight += 1;
+                rings.frames_in_flight += departure.contents.frames();
                 rings.in_round += 1;
                 tally.count(Counter::SendsOffloaded);
             }
@@ -170,6 +203,7 @@ impl Rings {
                     contents.count(outcome, tally);
                     self.spare.push(bytes);
                     self.in_flight -= 1;
+                    self.frames_in_flight -= contents.frames();
                 }
                 Err(_) if self.in_flight <= in_flight => return,
                 Err(_) => std::thread::yield_now(),

@@ -206,6 +206,7 @@ impl Outlet {
                 tally.add(Counter::PacketsCopied, outcomes.copied);
                 tally.add(Counter::PacketsOut, outcomes.sent);
                 tally.add(Counter::DropStaleAtWire, outcomes.stale);
+                tally.add(Counter::DropStaleInRing, outcomes.spoiled);
                 tally.add(Counter::DropSendFailed, outcomes.failed);
             }
         }

@@ -34,6 +34,7 @@ pub(super) trait AnyEngine {
     fn has_committed(&self, mark: Mark) -> Option<bool>;
     fn commit_wait(&self, now: Time, shard: ShardId) -> Duration;
     fn held(&self) -> usize;
+    fn unaccounted(&self, taken: u64, transmitted: u64) -> u64;
     /// The engine's and the function's.
     fn counters(&self) -> Vec<(String, u64)>;
     /// What it has of each shard.
@@ -106,8 +107,13 @@ impl<S: Service> AnyEngine for EngineOf<'_, S> {
         self.0.held()
     }
 
+    fn unaccounted(&self, taken: u64, transmitted: u64) -> u64 {
+        self.0.unaccounted(taken, transmitted)
+    }
+
     fn counters(&self) -> Vec<(String, u64)> {
         let named = self.0.events().iter().chain(S::counters(self.0.function()));
+        let named = named.chain([("packets_sent_to_exits", self.0.sent_to_exits())]);
         let drops = self.0.drops().iter().map(|(reason, count)| (format!("drop_{reason}"), count));
         named.map(|(name, count)| (name.to_owned(), count)).chain(drops).collect()
     }

@@ -167,6 +167,11 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         self.function.refit(side, packet, emit)
     }
 
+    /// The guard takes packets too, and counts them together with what it has kept the function from emitting.
+    fn consumed(&self) -> Option<u64> {
+        None
+    }
+
     fn expire(&mut self, state: &mut State<'_, F>, slot: Slot) {
         self.transact(state, |function, state| function.expire(state, slot));
     }

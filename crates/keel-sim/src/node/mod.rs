@@ -3,6 +3,7 @@
 //! A `worker` runs the real node's rounds on the queues of its sockets, and `control_thread` does what the real thread of that name
 //! does with its mailbox. Any thread can be held up between any two steps, and a round is two steps.
 
+mod balance;
 mod control_thread;
 mod queues;
 mod worker;

@@ -8,7 +8,7 @@ use keel_functions::{Flow, Layout, Occupancy, Plan};
 use keel_state::{Depot, Engine, HashKey, Member, ShardId, Store, Stores, Time};
 use rand::prelude::*;
 
-use super::queues;
+use super::{balance, queues};
 use crate::parts::core::{Core, either};
 use crate::parts::node::{Input, Thread, Worker};
 use crate::parts::sockets::{Datagram, Inbox, Sockets, Step};
@@ -154,6 +154,7 @@ impl World {
         let (is_awake, takes, deadline) =
             (*is_awake, slow.unwrap_or(MICROSECOND), either!(core, core => core.deadline()));
         self.end_step(member, number, true)?;
+        balance::check(member, &self.running(member).workers[number])?;
         reports.iter().for_each(|&report| self.note_report(member, report));
         reports.into_iter().map(Input::Report).chain(paths).for_each(|news| self.post(member, None, news));
         match is_awake {

@@ -71,6 +71,13 @@ pub struct Step {
     pub emitted: Vec<(Side, Vec<u8>)>,
 }
 
+/// All that has passed between a worker and its sockets.
+#[derive(Default)]
+pub struct Passed {
+    pub from_wire: u64,
+    pub to_wire: u64,
+}
+
 /// When some input reached the machine, and when its kernel saw it. They differ if the machine was paused.
 #[derive(Clone, Copy)]
 pub struct Arrival {
@@ -113,6 +120,7 @@ pub struct Sockets {
     pub flood: Option<Flood>,
     pub progress: Progress,
     pub step: Step,
+    pub passed: Passed,
     /// When the newest message of the log that it has read from another node was sent.
     pub heard_at: Nanos,
     /// When the wire was last read, and the siblings' queue.
@@ -145,6 +153,7 @@ impl Sockets {
             flood: None,
             progress: Progress::default(),
             step: Step::default(),
+            passed: Passed::default(),
             heard_at: 0,
             wire_read_at: Time::default(),
             siblings_read_at: Time::default(),
@@ -294,6 +303,7 @@ impl Io for Sockets {
         self.now = self.now + self.wire_read_takes;
         self.wire_read_at = self.now;
         let input = self.wire.take(self.read_size);
+        self.passed.from_wire += input.len() as u64;
         let (arrived, more) = (self.note_ages(&input, |_| 1), input.len() == self.read_size);
         inbox.packets.clear();
         inbox.packets.extend(input.into_iter().map(|(_, (side, bytes))| {
@@ -374,6 +384,7 @@ impl Output for Sockets {
 
     fn transmit(&mut self, packet: Released<'_>) {
         self.step.released.push((packet.side(), packet.bytes().to_vec(), self.heard_at));
+        self.passed.to_wire += 1;
         self.unemitted.push((packet.side(), packet.bytes().to_vec()));
     }
 

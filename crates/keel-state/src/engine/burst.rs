@@ -129,6 +129,7 @@ impl<F: NetworkFunction> Engine<F> {
                 self.function.classify_headers(arrival.side(), headers)
             } else {
                 self.events.count(Event::MessagesMalformed);
+                self.events.count(Event::DropNoTicket);
                 continue;
             };
             match class {

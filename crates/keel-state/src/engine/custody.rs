@@ -8,7 +8,7 @@ use std::any::Any;
 use std::sync::{Arc, Mutex};
 
 use super::{CommitWatch, Engine, Role};
-use crate::{Entry, Epoch, NetworkFunction, Record, ShardId, Time};
+use crate::{Entry, Epoch, Event, NetworkFunction, Record, ShardId, Time};
 
 /// Where one node's workers leave copies for each other.
 #[derive(Clone)]
@@ -76,6 +76,8 @@ impl<F: NetworkFunction> Engine<F> {
                 let mut role = std::mem::replace(&mut shard.role, Role::Bystander);
                 if let Role::Owner(owner) = &mut role {
                     owner.return_buffers();
+                    owner.count(&mut self.events);
+                    self.events.add(Event::PacketsHandedOff, owner.held());
                 }
                 let commits = std::mem::take(&mut shard.commits);
                 let parcel = Parcel { epoch: shard.epoch, losses: shard.losses, role, commits };
@@ -117,6 +119,9 @@ impl<F: NetworkFunction> Engine<F> {
                 drop(place);
                 let Parcel { epoch, losses, role, commits } =
                     *parcel.downcast().expect("a node's workers all run one function");
+                if let Role::Owner(owner) = &role {
+                    self.events.add(Event::PacketsHandedIn, owner.held());
+                }
                 (shard.epoch, shard.losses, shard.role, shard.commits) = (epoch, losses, role, commits);
                 self.function.begin_owning(id);
                 self.adopt(now, id, &entry);

@@ -1,6 +1,7 @@
 //! One worker's share of the protocol: its shards, and the routes to all the others.
 
 mod allowance;
+mod balance;
 mod burst;
 mod copying;
 mod custody;

@@ -1,6 +1,6 @@
 //! The way to the wire for the packets that another node has released: those that were parked here, and those of which this is the exit.
 
-use crate::{Exit, NetworkFunction, Output, Released, Side, Tally};
+use crate::{Event, Exit, NetworkFunction, Output, Released, Side, Tally};
 
 /// Packets that are to come in, each from its side, in place of some that could not leave.
 pub(super) type Answers = Vec<(Side, Vec<u8>)>;
@@ -13,18 +13,30 @@ pub(crate) struct WayOut<'a, F: NetworkFunction> {
 
 impl<F: NetworkFunction> WayOut<'_, F> {
     #[inline(always)]
-    pub fn transmit(&mut self, packet: Released<'_>, output: &mut impl Output) {
-        if self.function.fits(packet.bytes()) { output.transmit(packet) } else { self.refit(packet, output) }
+    pub fn transmit(&mut self, packet: Released<'_>, events: &mut Tally<Event>, output: &mut impl Output) {
+        match self.function.fits(packet.bytes()) {
+            true => output.transmit(packet),
+            false => self.refit(packet, events, output),
+        }
     }
 
     #[cold]
     #[inline(never)]
-    fn refit(&mut self, packet: Released<'_>, output: &mut impl Output) {
-        let outcome = self.function.refit(packet.side(), packet.bytes(), &mut |exit, bytes| match exit {
-            Exit::Wire(side) => output.transmit(Released::by_peer(side, bytes, packet.stale_at())),
-            Exit::Loop(side) => self.answers.push((side, bytes.to_vec())),
-            Exit::Report => {}
+    fn refit(&mut self, packet: Released<'_>, events: &mut Tally<Event>, output: &mut impl Output) {
+        let mut emitted = 0;
+        let outcome = self.function.refit(packet.side(), packet.bytes(), &mut |exit, bytes| {
+            match exit {
+                Exit::Wire(side) => output.transmit(Released::by_peer(side, bytes, packet.stale_at())),
+                Exit::Loop(side) => self.answers.push((side, bytes.to_vec())),
+                Exit::Report => return,
+            }
+            emitted += 1;
         });
-        outcome.unwrap_or_else(|reason| self.drops.count(reason));
+        events.add(Event::Emitted, emitted);
+        match outcome {
+            Ok(()) if emitted > 0 => events.count(Event::PacketsReplaced),
+            Ok(()) => events.count(Event::PacketsConsumed),
+            Err(reason) => self.drops.count(reason),
+        }
     }
 }

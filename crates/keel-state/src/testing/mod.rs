@@ -62,6 +62,9 @@ pub struct Network<F: NetworkFunction> {
     pub now: Time,
     /// When each engine last had a round, or missed one by being down.
     ran_at: Vec<Time>,
+    /// How many packets each has been given from the wire, and how many it has sent there.
+    taken: Vec<u64>,
+    transmitted: Vec<u64>,
     /// The engine that has had the last round, and so the one that has stopped if there was a panic.
     last_run: usize,
 }
@@ -143,6 +146,8 @@ impl<F: NetworkFunction> Network<F> {
             may_refuse: false,
             now: Time::default(),
             ran_at: vec![Time::default(); nodes],
+            taken: vec![0; nodes],
+            transmitted: vec![0; nodes],
             last_run: 0,
         }
     }
@@ -154,7 +159,7 @@ impl<F: NetworkFunction> Network<F> {
 
     /// Gives one engine a packet from the wire.
     pub fn inject(&mut self, n: usize, side: Side, packet: &[u8]) {
-        self.round(n, |engine, now, port| engine.handle_packets(now, [(side, packet)], port));
+        self.inject_burst(n, [(side, packet)]);
     }
 
     /// The same for several in one round.
@@ -163,7 +168,16 @@ impl<F: NetworkFunction> Network<F> {
         n: usize,
         packets: impl IntoIterator<Item = (Side, impl Into<PacketRef<'a>>)>,
     ) {
+        let mut taken = 0;
+        let packets = packets.into_iter().inspect(|_| taken += 1);
         self.round(n, |engine, now, port| engine.handle_packets(now, packets, port));
+        self.taken[n] += taken;
+    }
+
+    /// The packets that are [unaccounted](Engine::unaccounted) for, in the engines that are not down.
+    pub fn unaccounted(&self) -> u64 {
+        let running = (0..self.engines.len()).filter(|n| !self.down.contains(n));
+        running.map(|n| self.engines[n].unaccounted(self.taken[n], self.transmitted[n])).sum()
     }
 
     /// Delivers one message, which need not be in flight.
@@ -216,6 +230,7 @@ impl<F: NetworkFunction> Network<F> {
         if leap.as_millis() > crate::outages::GRACE_MS.into() {
             self.engines[n].assume_running(leap);
         }
+        let emitted_before = self.emitted.len();
         let mut port = Port {
             from: n,
             in_flight: &mut self.in_flight,
@@ -228,6 +243,7 @@ impl<F: NetworkFunction> Network<F> {
         input(engine, self.now, &mut port);
         engine.flush(self.now, &mut port);
         engine.poll_report().for_each(drop);
+        self.transmitted[n] += (self.emitted.len() - emitted_before) as u64;
         let refused = engine.events().get(Event::TransactionsRefused);
         assert!(self.may_refuse || refused == 0, "a transaction was refused");
     }

@@ -80,6 +80,7 @@ impl<F: NetworkFunction> Pair<F> {
             true
         });
         self.largest_write = self.largest_write.max(bytes);
+        assert_eq!(self.network.unaccounted(), 0, "packets were neither sent nor counted as dropped");
     }
 
     /// Lets transactions be refused from now on.

@@ -1,10 +1,10 @@
 //! Large packets that stay where they arrived, and the verdicts that let them go.
 
 use keel_state::testing::{Datagram, member};
-use keel_state::{Channel, Engine, Event, HashKey, Member, NodeId, Settings, Side, Store};
+use keel_state::{Channel, Engine, Epoch, Event, HashKey, Member, NodeId, Settings, Side, Store};
 use zerocopy::IntoBytes;
 
-use crate::counting::{Counting, Story};
+use crate::counting::{Counting, SHARD, Story};
 
 const ENTRY: usize = 3;
 const LARGE: usize = 1000;
@@ -177,4 +177,67 @@ fn many_small_packets_go_whole_in_order_until_large_ones_come() {
     assert_eq!(send(30, 2500, 400), [0, ENTRY]);
     assert_eq!(send(30, 2500, 200), [ENTRY]);
     assert_eq!(send(1, 1, 8), [ENTRY]);
+}
+
+/// Node 0 stops for a handover with a parked packet of flow 1 waiting there, and the swap with node 1 takes 30 ms.
+fn slow_swap() -> Story {
+    let mut story = story();
+    story.0.engines[0].stop(story.0.now, SHARD, Epoch(1));
+    send(&mut story, 1, 1);
+    story.run(30);
+    story
+}
+
+#[test]
+fn a_packet_that_waited_for_a_swap_outlasts_the_verdict_on_one_that_went_to_the_new_owner() {
+    let mut story = slow_swap();
+    story.adopt(&[1, ENTRY], 2, &[1, 0]);
+    send(&mut story, 2, 2);
+    // The new owner has that packet before the old one passes on what waited.
+    story.0.settle();
+    story.adopt(&[0], 2, &[]);
+    story.run(20);
+    assert_eq!(left(&mut story), [(ENTRY, packet(2, 1, 2)), (ENTRY, packet(1, 1, 1))]);
+    assert_eq!(story.0.engines[ENTRY].held(), 0);
+}
+
+#[test]
+fn an_old_owner_passes_on_what_waited_for_a_swap_before_what_comes_just_after_it() {
+    let mut story = slow_swap();
+    story.adopt(&[1], 2, &[1, 0]);
+    send(&mut story, 1, 2);
+    // As in a node, where a round takes commands and then reads, with no flush between the two.
+    story.0.engines[0].adopt(story.0.now, SHARD, &story.1[1]);
+    let headers = story.0.in_flight.pop_back().unwrap();
+    story.0.deliver(&headers);
+    story.run(20);
+    assert_eq!(left(&mut story), [(ENTRY, packet(1, 1, 1)), (ENTRY, packet(1, 2, 2))]);
+}
+
+#[test]
+fn packets_from_before_a_move_keep_only_their_own_room_and_only_for_the_hold() {
+    let mut story = story();
+    send(&mut story, 1, 1);
+    take_verdicts(&mut story);
+    story.adopt(&[0, 1, ENTRY], 2, &[1, 0]);
+    (2..6).for_each(|flow| send(&mut story, flow, 1));
+    take_verdicts(&mut story);
+    story.run(21);
+    send(&mut story, 6, 1);
+    story.0.settle();
+    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::PacketsUnanswered)), (1, 4));
+    story.run(230);
+    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::PacketsUnanswered)), (0, 5));
+}
+
+#[test]
+fn a_packet_that_was_given_up_before_its_verdict_came_counts_as_dropped() {
+    let mut story = story();
+    send(&mut story, 1, 1);
+    let verdicts = take_verdicts(&mut story);
+    story.run(21);
+    send(&mut story, 2, 2);
+    story.0.settle();
+    story.0.deliver(&verdicts[0]);
+    assert_eq!((left(&mut story).len(), story.events(ENTRY, Event::DropStale)), (1, 1));
 }

@@ -189,13 +189,14 @@ impl Lane {
         let sent = senders.flush();
         match sent.stale + sent.failed {
             0 => departure.contents.count(Outcome::Sent, tally),
-            unsent => tally.add(Counter::MessagesUnsent, unsent),
+            unsent => departure.contents.count_unsent(unsent, tally),
         }
+        tally.add(Counter::MessagesUnsent, sent.spoiled);
     }
 
     /// Looks after its sending ring, even if there is nothing to send.
-    pub fn flush(&mut self) {
-        self.station.senders.flush();
+    pub fn flush(&mut self, tally: &mut Tally<Counter>) {
+        tally.add(Counter::MessagesUnsent, self.station.senders.flush().spoiled);
     }
 
     /// Sends the ARP that is due. If it `is_awaited`, it becomes readable once frames wait.

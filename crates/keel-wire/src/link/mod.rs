@@ -28,6 +28,9 @@ use crate::settings::Settings;
 /// The Ethernet, IPv4 and UDP headers of a datagram.
 const HEADERS: usize = 42;
 
+/// More than a train has bytes, so that one addition counts both a packet and its bytes.
+const PACKET: usize = 1 << 24;
+
 /// The memory that a link reads into.
 pub struct Inbox {
     /// For a socket. Between two reads of the link, it can serve another.
@@ -84,7 +87,7 @@ struct Stream {
     /// Where the last starts, and where its tag would if it were full. Both are zero while there is none.
     open: usize,
     full_at: usize,
-    /// How many of the train's bytes are handed-off packets, or verdicts on them.
+    /// How many of the train's bytes are handed-off packets, or verdicts on them, with a [`PACKET`] more for each.
     handed_off: usize,
     has_verdicts: bool,
     /// What the rest of its bytes count as.
@@ -169,7 +172,10 @@ impl Link {
     ) {
         let peer =
             self.peers.get_mut(to.node.index()).and_then(Option::as_mut).filter(|peer| peer.member == to);
-        let Some(peer) = peer else { return self.sender.tally.count(Counter::MessagesUnsent) };
+        let Some(peer) = peer else {
+            self.sender.tally.add(Counter::DropUnsentToPeer, usize::from(channel != Channel::Log));
+            return self.sender.tally.count(Counter::MessagesUnsent);
+        };
         let (worker, len) = (worker.among(peer.streams.len()), head.len() + body.len() + tail.len());
         let stream = &mut peer.streams[worker];
         if stream.train.len() + len > stream.full_at {
@@ -181,7 +187,7 @@ impl Link {
             }
             self.sender.begin_datagram(stream);
         }
-        self.sender.account(stream, channel, len);
+        self.sender.account(stream, channel, PACKET + len);
         append(&mut stream.train, head, body);
         if !tail.is_empty() {
             append(&mut stream.train, tail, &[]);
@@ -222,7 +228,7 @@ impl Link {
             }
         }
         if let Transport::Rings(lane) = &mut self.sender.transport {
-            lane.flush();
+            lane.flush(&mut self.sender.tally);
         }
     }
 
@@ -399,7 +405,7 @@ impl Sender {
         stream.full_at = stream.open + self.stride - (OVERHEAD - HEADER_LEN);
     }
 
-    /// Notes what so many bytes of a train are for.
+    /// Notes what so many bytes of a train are for. They include a [`PACKET`] if they begin a message.
     #[inline(always)]
     fn account(&self, stream: &mut Stream, channel: Channel, len: usize) {
         match channel {
@@ -421,13 +427,12 @@ impl Sender {
         stream.train.resize(stream.train.len() + OVERHEAD - HEADER_LEN, 0);
         let stride = if stream.open == 0 { stream.train.len() } else { self.stride };
         let datagrams = stream.train.len().div_ceil(stride);
+        let (packets, handed_off) = (stream.handed_off / PACKET, stream.handed_off % PACKET);
+        let others = stream.train.len() + datagrams * HEADERS - handed_off;
+        let bytes = [(Counter::HandOffBytes, handed_off), (stream.purpose, others)];
+        let contents = Contents::Datagrams { count: datagrams, packets, bytes };
         // Sealing numbers the datagrams, and the receiver would take a gap in the numbers for loss on the path.
         if crate::now() <= self.deadline {
-            let others = stream.train.len() + datagrams * HEADERS - stream.handed_off;
-            let contents = Contents::Datagrams(
-                datagrams,
-                [(Counter::HandOffBytes, stream.handed_off), (stream.purpose, others)],
-            );
             let departure = Departure {
                 source: 0,
                 to: stream.address,
@@ -447,7 +452,7 @@ impl Sender {
                 Transport::Rings(lane) => lane.send(*node, departure, train, sealer, &mut self.tally),
             }
         } else {
-            self.tally.add(Counter::MessagesUnsent, datagrams);
+            contents.count_unsent(datagrams, &mut self.tally);
         }
         stream.train.clear();
         (stream.open, stream.full_at) = (0, 0);

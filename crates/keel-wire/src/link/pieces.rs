@@ -12,7 +12,7 @@ use keel_worker::Datagram;
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::{Link, Sender, Stream};
+use super::{Link, PACKET, Sender, Stream};
 
 /// Room for the messages that one read can finish: twice what it can bring.
 pub(super) const JOINED_BYTES: usize = 4 << 20;
@@ -42,7 +42,7 @@ impl Sender {
         let head = open_head(stream).expect("it has one now");
         (head.begun, head.message_len) = ((first.len() as u16).into(), (message.len() as u32).into());
         stream.train.extend_from_slice(first);
-        self.account(stream, channel, first.len());
+        self.account(stream, channel, PACKET + first.len());
         while !rest.is_empty() {
             rest = self.begin_with_piece(stream, channel, rest);
         }

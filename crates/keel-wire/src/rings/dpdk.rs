@@ -67,10 +67,14 @@ impl TxQueue for DpdkTx {
     }
 
     /// A card whose link is down would otherwise send them when that returns, however late.
-    fn expire(&mut self, cache: &mut Cache) {
+    fn expire(&mut self, cache: &mut Cache) -> usize {
         self.sender.tend(cache);
-        while let Some(later) = self.deadlines.take_stale() {
-            self.sender.spoil_oldest(self.sender.in_flight().saturating_sub(later));
+        let mut spoiled = 0;
+        while let Some((frames, later)) = self.deadlines.take_stale() {
+            let unsent = self.sender.in_flight().saturating_sub(later);
+            self.sender.spoil_oldest(unsent);
+            spoiled += unsent.min(frames);
         }
+        spoiled
     }
 }

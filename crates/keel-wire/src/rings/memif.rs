@@ -234,12 +234,15 @@ impl TxQueue for MemifTx {
     }
 
     /// A server that was paused would otherwise send them when it resumes, however late.
-    fn expire(&mut self, cache: &mut Cache) {
+    fn expire(&mut self, cache: &mut Cache) -> usize {
         self.renew();
-        while let Some(later) = self.deadlines.take_stale() {
+        let mut spoiled = 0;
+        while let Some((frames, later)) = self.deadlines.take_stale() {
             self.half.try_to(|sender| sender.reclaim(cache));
             let unread = self.half.current.in_flight().saturating_sub(later);
             self.half.current.spoil_oldest(unread);
+            spoiled += unread.min(frames);
         }
+        spoiled
     }
 }

@@ -71,6 +71,8 @@ pub(crate) trait TxQueue: Send {
         sent
     }
 
-    /// Spoils, if it can, the frames that have gone stale while the card left them in the ring.
-    fn expire(&mut self, _cache: &mut Cache) {}
+    /// Spoils, if it can, the frames that have gone stale while the card left them in the ring. Returns how many.
+    fn expire(&mut self, _cache: &mut Cache) -> usize {
+        0
+    }
 }

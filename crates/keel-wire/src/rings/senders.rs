@@ -20,6 +20,8 @@ pub(crate) struct Sent {
     pub copied: usize,
     pub sent: usize,
     pub stale: usize,
+    /// They were among the sent, of this flush or an earlier one, and have since gone stale in the ring.
+    pub spoiled: usize,
     /// They were too long, or there was no buffer for them, or no room in the ring.
     pub failed: usize,
 }
@@ -153,7 +155,7 @@ impl Senders {
     /// Sends all that is queued, and returns what has become of the frames since the last flush.
     pub(crate) fn flush(&mut self) -> Sent {
         for ring in &mut self.rings {
-            ring.queue.expire(&mut ring.cache);
+            self.outcomes.spoiled += ring.queue.expire(&mut ring.cache);
             if !ring.burst.is_empty() {
                 ring.send(&self.meter, &mut self.outcomes);
             }

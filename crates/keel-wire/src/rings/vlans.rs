@@ -173,7 +173,7 @@ impl TxQueue for VlanTx {
         lock(&self.queue).transmit_all(cache, burst, stale_at)
     }
 
-    fn expire(&mut self, cache: &mut Cache) {
-        lock(&self.queue).expire(cache);
+    fn expire(&mut self, cache: &mut Cache) -> usize {
+        lock(&self.queue).expire(cache)
     }
 }

@@ -169,6 +169,20 @@ fn nothing_is_sent_after_the_deadline() {
     assert!(pair.cards[0].take(0).is_empty() && pair.nodes[0].count(1, Counter::MessagesUnsent) == 1);
 }
 
+#[test]
+fn each_packet_in_datagrams_that_were_not_sent_counts_once_as_dropped() {
+    let mut pair = Pair::new(true);
+    let link = &mut pair.nodes[0].lanes[1].0;
+    link.set_deadline(Time::default());
+    let (packet, verdict) = (Channel::HandOff, Channel::Verdict);
+    // The longest goes in pieces.
+    for (channel, len) in [(packet, 100), (Channel::Log, 100), (packet, 5000), (verdict, 50)] {
+        link.send(member(1), WorkerNumber(0), channel, &[], &vec![7; len]);
+    }
+    link.flush();
+    assert_eq!(pair.nodes[0].count(1, Counter::DropUnsentToPeer), 3);
+}
+
 /// Some of the junk is a real datagram from the wrong address, which must not use up that datagram's number.
 #[test]
 fn one_read_finds_a_datagram_behind_a_ring_full_of_junk() {

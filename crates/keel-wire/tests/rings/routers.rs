@@ -217,6 +217,7 @@ pub fn expect_nothing_stale_to_leave(mut rig: Rig) {
     let frames = rig.card.take(WORKER);
     let for_router = frames.iter().filter(|frame| frame.starts_with(&ROUTER_MAC));
     assert_eq!(Vec::from_iter(for_router.map(|frame| frame[20])), [3]);
+    assert_eq!(rig.tally.get(Counter::DropStaleInRing), 1);
 }
 
 #[test]

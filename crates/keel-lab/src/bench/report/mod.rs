@@ -68,6 +68,8 @@ pub struct Report {
     /// Of the worst fault.
     pub reprotect_s: f64,
     pub false_failovers: usize,
+    /// Packets that a node took, and neither sent nor counted as dropped, from the warm-up to the sweep. A run with any fails.
+    pub packets_unaccounted: u64,
     pub faults: Vec<FaultReport>,
     /// After a run on one machine: the processes that had exited, each with the end of its log, and the subject's warnings.
     pub troubles: Vec<String>,
@@ -134,9 +136,11 @@ impl Report {
         }
         let false_failovers = observed.false_failovers(options.nodes.into());
         missed.extend((false_failovers > 0).then_some("false_failovers"));
+        let counted = observed.samples.last().and_then(|sample| sample.counters.get("packets_unaccounted"));
+        let packets_unaccounted = counted.copied().unwrap_or(0);
         let void = traffic.void_because.is_some();
         Self {
-            pass: !void && missed.is_empty() && !has_failed(&traffic),
+            pass: !void && missed.is_empty() && !has_failed(&traffic) && packets_unaccounted == 0,
             void,
             missed: missed.into_iter().collect(),
             workload: options.file.file_name().unwrap_or_default().to_string_lossy().into_owned(),
@@ -171,6 +175,7 @@ impl Report {
             hand_off_bytes_per_packet: per_packet("hand_off_bytes").or(per_packet("log_bytes").map(|_| 0.0)),
             reprotect_s: faults.iter().map(|fault| fault.reprotect_s).fold(0.0, f64::max),
             false_failovers,
+            packets_unaccounted,
             faults,
             troubles: Vec::new(),
             counters,
@@ -190,9 +195,9 @@ impl Report {
         Ok(format!("{json:#}\n"))
     }
 
-    /// Whether there was a breach, or may have been one.
+    /// Whether there was a breach, or may have been one, or a packet vanished.
     pub fn has_failed(&self) -> bool {
-        has_failed(&self.traffic)
+        has_failed(&self.traffic) || self.packets_unaccounted > 0
     }
 }
 

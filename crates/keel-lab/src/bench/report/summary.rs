@@ -11,6 +11,9 @@ use crate::bench::options::SubjectKind;
 pub fn verdict(report: &Report) -> String {
     match &report.traffic.void_because {
         _ if report.traffic.breaches != Breaches::default() => "FAILED with a breach".to_owned(),
+        _ if report.packets_unaccounted > 0 => {
+            format!("FAILED: {} packets were neither sent nor counted as dropped", report.packets_unaccounted)
+        }
         _ if report.has_failed() => {
             format!("FAILED: {} flows unjudged", report.traffic.survival.flows_unjudged)
         }

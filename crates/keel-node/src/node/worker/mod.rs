@@ -118,6 +118,7 @@ impl<S: Service> Worker<S> {
                 tally,
                 link_frames: Default::default(),
                 verdicts: Default::default(),
+                discarded: 0,
             },
             inbox: Inbox::new(inlet),
             cpu: config.node.cpus.get(number).copied(),

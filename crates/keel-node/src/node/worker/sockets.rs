@@ -40,6 +40,8 @@ pub(super) struct Sockets {
     pub commit_latency: LocalHistogram,
     pub tally: Tally<Counter>,
     pub verdicts: Verdicts,
+    /// Frames from the routers that were dropped unseen, and so are not among the ingress's packets.
+    pub discarded: u64,
 }
 
 /// What input is read into. An inlet on rings has buffers of its own, so the inlet is here too.
@@ -129,12 +131,15 @@ impl Io for Sockets {
         for hop in self.ingress.take_senders(arrived) {
             (self.tell_control_thread)(News::Sender(arrived, hop));
         }
+        self.tally.add(Counter::PacketsHandedIn, passed.len());
         items.extend(passed.iter_mut().map(|(side, buffer)| (*side, buffer.into())));
         Read { rejected: frames - items.len(), items, arrived, more }
     }
 
     fn discard_wire<'a>(&mut self, inbox: &'a mut Inbox) -> Read<(Side, PacketRef<'a>)> {
         let (rejected, arrived, more) = inbox.receive(&mut self.siblings, false);
+        self.tally.add(Counter::PacketsHandedIn, inbox.passed.len());
+        self.discarded += (rejected - inbox.passed.len()) as u64;
         Read { items: Vec::new(), rejected, arrived, more }
     }
 

@@ -20,10 +20,14 @@ impl WorkerView<'_> {
     }
 
     pub fn counters(&self) -> Vec<(String, u64)> {
-        let Sockets { link, siblings, ingress, egress, tally, .. } = self.sockets;
+        let Sockets { link, siblings, ingress, egress, tally, discarded, .. } = self.sockets;
         let at_sockets = [tally, link.tally(), &siblings.tally, ingress.tally(), egress.tally()];
         let named = at_sockets.into_iter().flat_map(Tally::iter);
-        let named = named.chain([(Counter::RingOverflows.into(), self.inbox.inlet.overflows())]);
+        let taken = ingress.tally().get(Counter::PacketsIn) + tally.get(Counter::PacketsHandedIn) + discarded;
+        let named = named.chain([
+            (Counter::RingOverflows.into(), self.inbox.inlet.overflows()),
+            ("packets_unaccounted", self.engine.unaccounted(taken, egress.accounted())),
+        ]);
         named.map(|(name, count)| (name.to_owned(), count)).chain(self.engine.counters()).collect()
     }
 }

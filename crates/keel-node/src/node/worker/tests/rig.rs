@@ -100,6 +100,7 @@ impl Node {
                 tally: Tally::default(),
                 link_frames: Default::default(),
                 verdicts: Default::default(),
+                discarded: 0,
             };
             io.egress.set_next_hops(&[NextHop { mac: Some([2; 6]), up: true, discriminator: 1 }; 2]);
             io.siblings.set_deadline(crate::now() + 10 * PATIENCE);
