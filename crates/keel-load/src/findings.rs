@@ -15,7 +15,7 @@ use crate::{Breaches, Conditions, Listing, MILLISECOND, Nanos, Record, Scenario,
 pub struct Findings {
     /// Wrong answers.
     pub breaches: Breaches,
-    /// The first few, in words.
+    /// The first hundred of each kind, in words.
     pub breach_examples: Vec<String>,
     /// Why the run says nothing about the middlebox's speed, if the generator was the one overloaded.
     pub void_because: Option<String>,

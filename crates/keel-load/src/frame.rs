@@ -5,6 +5,7 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
+use crate::workload::HostileKind;
 use crate::{Family, Side, family};
 
 /// What Ethernet adds to an IP packet, its check sequence included.
@@ -75,7 +76,7 @@ pub(crate) fn show((address, port): End) -> SocketAddr {
 }
 
 /// The fields of a packet that the generator sets, and expects to see again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Packet {
     /// Its sender.
     pub source: End,
@@ -102,7 +103,19 @@ pub enum Tag {
         ticket: u32,
     },
     /// One that must be dropped.
-    Forbidden,
+    Forbidden {
+        /// Why: the number of its [`HostileKind`](crate::workload::HostileKind).
+        kind: u8,
+        /// If its flow has expired, how long before it was sent.
+        expired_ms: u32,
+    },
+}
+
+impl Tag {
+    /// For a packet of this `kind` whose flow, if it has one, has not expired.
+    pub fn forbidden(kind: HostileKind) -> Self {
+        Self::Forbidden { kind: kind as u8, expired_ms: 0 }
+    }
 }
 
 /// A genuine packet that has come out of the middlebox in one piece.
@@ -134,6 +147,31 @@ pub enum Reading {
     },
     /// Neither TCP nor UDP, so the middlebox's own: an ICMP error, say.
     Foreign,
+}
+
+/// As the arguments of `keel explain`.
+impl std::fmt::Display for Packet {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { source, destination, flags, sequence, acknowledgement, .. } = *self;
+        // A stand-in for an IPv6 host talks to the stand-in for its server.
+        let [from, to] = family::widen([source.0, destination.0]).map_or_else(
+            || [source, destination].map(show),
+            |[from, to]| [SocketAddr::new(from.into(), source.1), SocketAddr::new(to.into(), destination.1)],
+        );
+        if flags == 0 {
+            return write!(f, "udp {from} {to}");
+        }
+        let names = [
+            (flag::SYN, "syn"),
+            (flag::FIN, "fin"),
+            (flag::RST, "rst"),
+            (flag::PSH, "psh"),
+            (flag::ACK, "ack"),
+        ];
+        let names: Vec<_> = names.iter().filter(|(bit, _)| flags & bit != 0).map(|&(_, name)| name).collect();
+        write!(f, "tcp {from} {to} --flags {} --seq {sequence}", names.join(","))?;
+        if flags & flag::ACK != 0 { write!(f, " --ack {acknowledgement}") } else { Ok(()) }
+    }
 }
 
 impl Packet {
@@ -199,7 +237,7 @@ impl Packet {
         }
         let (mark, lane, ticket) = match tag {
             Tag::Genuine { lane, ticket } => (GENUINE, lane, ticket),
-            Tag::Forbidden => (FORBIDDEN, 0, 0),
+            Tag::Forbidden { kind, expired_ms } => (FORBIDDEN, kind, expired_ms),
         };
         let [a, b, c, d] = ticket.to_le_bytes();
         rest[tag_at..tag_at + TAG_LEN].copy_from_slice(&[mark, lane, a, b, c, d]);
@@ -284,11 +322,10 @@ impl Packet {
                 UDP => word(rest, 4) >> 16 == rest.len() as u32,
                 _ => packet.flags != 0 && rest[12..16] == packet.constant_fields()[..4],
             };
+        let number = u32::from_le_bytes([a, b, c, d]);
         match mark {
-            GENUINE if intact => {
-                Reading::Intact(packet, Tag::Genuine { lane, ticket: u32::from_le_bytes([a, b, c, d]) })
-            }
-            FORBIDDEN if intact => Reading::Intact(packet, Tag::Forbidden),
+            GENUINE if intact => Reading::Intact(packet, Tag::Genuine { lane, ticket: number }),
+            FORBIDDEN if intact => Reading::Intact(packet, Tag::Forbidden { kind: lane, expired_ms: number }),
             _ => corrupt,
         }
     }

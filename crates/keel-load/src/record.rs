@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::frame::{End, Packet, Reading, Sighting, Tag, show};
 use crate::histogram::Histogram;
 use crate::holdings::Holdings;
-use crate::survival::{Drops, LiveFlow, Unanswered};
+use crate::survival::{Drops, LiveFlow, TRIES, Unanswered};
+use crate::workload::HostileKind;
 use crate::{MILLISECOND, Nanos, Side};
 
 /// Wrong answers. Any one of them fails a run, at any load.
@@ -27,6 +28,22 @@ pub struct Breaches {
     pub lost_flows: u64,
     /// Flows whose packet counter was missing, below the packets delivered, or above the packets sent.
     pub counter_behind: u64,
+}
+
+impl Breaches {
+    /// The kinds that there were any of, by their names in a report, each with its count.
+    pub fn found(self) -> impl Iterator<Item = (&'static str, u64)> {
+        let Self { remapped, duplicate_port, misdelivered, leaked, lost_flows, counter_behind } = self;
+        let all = [
+            ("remapped", remapped),
+            ("duplicate_port", duplicate_port),
+            ("misdelivered", misdelivered),
+            ("leaked", leaked),
+            ("lost_flows", lost_flows),
+            ("counter_behind", counter_behind),
+        ];
+        all.into_iter().filter(|&(_, count)| count > 0)
+    }
 }
 
 /// The packets that were due in one slice of the run. Hostile ones are not among them.
@@ -70,7 +87,7 @@ pub struct FlowKey {
 pub struct Record {
     /// So far. Ports and the survival of flows are checked only at the end.
     pub breaches: Breaches,
-    /// The first few breaches, in words.
+    /// The first hundred breaches of each kind, in words. Each begins with its kind and a colon.
     pub examples: Vec<String>,
     /// Packets that the generator's own sockets and queues dropped.
     pub dropped_by_generator: u64,
@@ -99,15 +116,19 @@ pub struct Record {
 }
 
 impl Record {
-    const EXAMPLES: usize = 10;
+    /// Of each kind, so that many of one hide none of another.
+    const EXAMPLES: usize = 100;
 
     /// Counts a breach.
     #[cold]
     pub fn breach(&mut self, kind: fn(&mut Breaches) -> &mut u64, example: impl FnOnce() -> String) {
-        let count = kind(&mut self.breaches);
-        *count += 1;
-        if *count <= 2 && self.examples.len() < Self::EXAMPLES {
-            self.examples.push(example());
+        let mut one = Breaches::default();
+        *kind(&mut one) = 1;
+        self.breaches += one;
+        if *kind(&mut self.breaches) <= Self::EXAMPLES as u64
+            && let Some((name, _)) = one.found().next()
+        {
+            self.examples.push(format!("{name}: {}", example()));
         }
     }
 
@@ -125,8 +146,17 @@ impl Record {
             Reading::Intact(packet, Tag::Genuine { lane, ticket }) if usize::from(lane) < lanes => {
                 return Some((lane.into(), Sighting { packet, ticket, side, node: 0, at, not_before: at }));
             }
-            Reading::Intact(_, Tag::Forbidden) | Reading::Corrupt { forbidden: true } => {
-                self.breach(|all| &mut all.leaked, || example("a packet that must be dropped"));
+            Reading::Intact(packet, Tag::Forbidden { kind, expired_ms }) => {
+                let why = || match HostileKind::from_repr(kind.into()) {
+                    Some(HostileKind::Expired) => format!("its flow had expired {expired_ms} ms before"),
+                    kind => format!("it was {}", kind.map_or("of no known kind", Into::into)),
+                };
+                let example =
+                    || format!("{packet} came out {side:?} at {} ms, though {}", at / MILLISECOND, why());
+                self.breach(|all| &mut all.leaked, example);
+            }
+            Reading::Corrupt { forbidden: true } => {
+                self.breach(|all| &mut all.leaked, || example("a packet that was sent damaged"));
             }
             Reading::Intact(..) | Reading::Corrupt { .. } => {
                 self.breach(|all| &mut all.misdelivered, || example("a corrupt packet"))
@@ -140,7 +170,12 @@ impl Record {
     pub fn merge(&mut self, other: Self) {
         self.breaches += other.breaches;
         self.examples.extend(other.examples);
-        self.examples.truncate(Self::EXAMPLES);
+        let mut kept = BTreeMap::<String, usize>::new();
+        self.examples.retain(|example| {
+            let of_kind = kept.entry(example.split(':').next().unwrap_or_default().to_owned()).or_default();
+            *of_kind += 1;
+            *of_kind <= Self::EXAMPLES
+        });
         self.dropped_by_generator += other.dropped_by_generator;
         self.changes.extend(other.changes);
         self.slices.resize_with(self.slices.len().max(other.slices.len()), Slice::default);
@@ -187,6 +222,12 @@ impl Record {
     /// The flows that were live after the load.
     pub fn live_flows(&self) -> impl Iterator<Item = FlowKey> {
         self.live.iter().map(|flow| flow.key)
+    }
+
+    /// The probes that went unanswered for as many tries as are allowed, each with its flow and the side that it was sent from.
+    pub fn silent_probes(&self) -> impl Iterator<Item = (FlowKey, Side, Packet)> {
+        let silent = self.unanswered.iter().filter(|(_, probe)| probe.tries.len() >= TRIES);
+        silent.map(|(&key, probe)| (key, probe.from, probe.packet))
     }
 
     /// Finds flows that had the same port at the same time, by more than the machines' clocks may differ.

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use keel_load::Listing;
+use keel_load::frame::Packet;
 use keel_load::net::Generator;
 use keel_load::workload::Direction;
+use keel_load::{Listing, Side};
 
 use crate::cluster::Loss;
 
@@ -85,6 +86,11 @@ pub trait Subject: Sync {
     /// What is wrong with it, in words. A rare failure may never come again, and its logs go with the lab.
     fn troubles(&self) -> Vec<String> {
         Vec::new()
+    }
+
+    /// What it would do with a packet from `side`, and why, in one line. `None` if it cannot be asked.
+    fn explain(&self, _side: Side, _packet: &Packet) -> Option<String> {
+        None
     }
 
     /// All its flows, as quickly as they can be had, with times by the generator's clock. `None` if it keeps none.

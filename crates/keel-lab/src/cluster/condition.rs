@@ -66,7 +66,8 @@ mod tests {
 
     fn frame(flags: u8, port: u16, len: u16) -> Vec<u8> {
         let mut packet = vec![0; len.into()];
-        Packet { destination: (0, port), flags, len, ..Packet::default() }.write(Tag::Forbidden, &mut packet);
+        Packet { destination: (0, port), flags, len, ..Packet::default() }
+            .write(Tag::forbidden(keel_load::workload::HostileKind::Unsolicited), &mut packet);
         [&ethernet::header([2; 6], [4; 6], ethernet::IPV4)[..], &packet].concat()
     }
 

@@ -21,6 +21,8 @@ const REMEMBER_EVERY: Nanos = MILLISECOND / 2;
 /// An external address that loses packets for this long, and never goes as long without, may be in an outage of its shard. That is
 /// half of the shortest after which a middlebox gives its flows a whole timeout again.
 const OUTAGE: Nanos = 500 * MILLISECOND;
+/// Shorter runs of losses add up, unless this many times their length passes between them.
+const FORGOTTEN_AFTER: Nanos = 4;
 /// How long after its last loss such an outage may be taken to end.
 const OUTAGE_ENDS_WITHIN: Nanos = 2 * SECOND;
 /// Places tried in search of a flow to aim at.
@@ -38,6 +40,8 @@ struct Attack {
 struct Losses {
     /// The latest run of them.
     run: Range<Nanos>,
+    /// What was left of the earlier ones when it began.
+    carried: Nanos,
     /// When the last run that may have been an outage ended.
     outage_until: Option<Nanos>,
 }
@@ -83,11 +87,18 @@ impl Hostility {
             .sum()
     }
 
-    /// Takes note that a packet of a live flow was lost.
-    pub fn note_loss(&mut self, flow: &Flow, due: Nanos) {
-        let Losses { run, outage_until } = self.losses.entry(flow.external.0).or_default();
-        *run = if due < run.end + OUTAGE { run.start..run.end.max(due) } else { due..due };
-        if run.end - run.start >= OUTAGE {
+    /// Takes note that a packet of a live flow was lost, or that the generator sent nothing for all of `span` though one was due.
+    /// The generator is the routers too, and the middlebox may rightly take their silence for an outage.
+    pub fn note_loss(&mut self, flow: &Flow, span: Range<Nanos>) {
+        let Losses { run, carried, outage_until } = self.losses.entry(flow.external.0).or_default();
+        if span.start < run.end + OUTAGE {
+            run.end = run.end.max(span.end);
+        } else {
+            let so_far = (*carried + run.end - run.start).min(OUTAGE);
+            let is_forgotten = span.start - run.end >= FORGOTTEN_AFTER * so_far;
+            (*run, *carried) = (span, if is_forgotten { 0 } else { so_far });
+        }
+        if *carried + run.end - run.start >= OUTAGE {
             *outage_until = Some(run.end + OUTAGE_ENDS_WITHIN);
         }
     }
@@ -162,7 +173,12 @@ impl Lane {
         let datagram = Packet { source, destination, len: frame::SMALLEST, ..Packet::default() };
         let syn =
             Packet { flags: flag::SYN, sequence: self.random.random(), len: frame::SYN_LEN, ..datagram };
-        forbidden(Side::Outside, if tcp { &syn } else { &datagram }, wire)
+        forbidden(
+            Tag::forbidden(HostileKind::Unsolicited),
+            Side::Outside,
+            if tcp { &syn } else { &datagram },
+            wire,
+        )
     }
 
     fn out_of_window(&mut self, at: Nanos, wire: &mut impl Wire) -> Option<()> {
@@ -172,19 +188,25 @@ impl Lane {
             false => flow.packet(Side::Outside, flag::ACK | flag::PSH, frame::SMALLEST),
         };
         packet.sequence = packet.sequence.wrapping_add(1 << 30);
-        forbidden(Side::Outside, &packet, wire)
+        forbidden(Tag::forbidden(HostileKind::OutOfWindow), Side::Outside, &packet, wire)
     }
 
     fn expired(&mut self, at: Nanos, wire: &mut impl Wire) -> Option<()> {
         let expired = &self.hostility.expired;
         let older_than = |age| expired.partition_point(|(timed_out, ..)| timed_out + age <= at);
         let choices = older_than(EXPIRED_FOR.end)..older_than(EXPIRED_FOR.start);
-        let (_, timeout, packet) =
+        let (timed_out, timeout, packet) =
             expired[(!choices.is_empty()).then(|| self.random.random_range(choices))?];
         if self.hostility.is_in_grace(packet.destination.0, timeout, at) {
             return None;
         }
-        forbidden(Side::Outside, &packet, wire)
+        let expired_ms = (self.now.saturating_sub(timed_out) / MILLISECOND) as u32;
+        forbidden(
+            Tag::Forbidden { kind: HostileKind::Expired as u8, expired_ms },
+            Side::Outside,
+            &packet,
+            wire,
+        )
     }
 
     /// A segment that a live connection would accept, but for one flaw.
@@ -194,13 +216,14 @@ impl Lane {
             self.any_live(at, is_open).or_else(|| self.any_live(at, |_| true))?,
             self.random.random_range(0..4),
         );
+        let tag = Tag::forbidden(HostileKind::Malformed);
         if way == 3 {
             let flow = Flow { tcp: true, ..flow };
-            return forbidden(from, &flow.packet(from, flag::SYN | flag::FIN, frame::SYN_LEN), wire);
+            return forbidden(tag, from, &flow.packet(from, flag::SYN | flag::FIN, frame::SYN_LEN), wire);
         }
         let packet = flow.packet(from, flag::ACK | flag::PSH, frame::SMALLEST);
         wire.send(from, &packet, |bytes| {
-            packet.write(Tag::Forbidden, bytes);
+            packet.write(tag, bytes);
             frame::damage(bytes, way);
         });
         Some(())
@@ -217,7 +240,7 @@ fn is_open(flow: &Flow) -> bool {
     flow.established && !flow.closing
 }
 
-fn forbidden(from: Side, packet: &Packet, wire: &mut impl Wire) -> Option<()> {
-    wire.send(from, packet, |bytes| packet.write(Tag::Forbidden, bytes));
+fn forbidden(tag: Tag, from: Side, packet: &Packet, wire: &mut impl Wire) -> Option<()> {
+    wire.send(from, packet, |bytes| packet.write(tag, bytes));
     Some(())
 }

@@ -192,10 +192,13 @@ impl Lane {
     }
 
     #[cold]
-    fn extend_outage(&mut self, &Ticket { flow, due, number, latency_us, .. }: &Ticket) {
+    fn extend_outage(&mut self, &Ticket { flow, due, number, latency_us, lag_us, .. }: &Ticket) {
         let gap = self.outage_gap();
-        if latency_us == UNDELIVERED && self.flows.table[flow as usize].has_been_live() {
-            self.hostility.note_loss(&self.flows.table[flow as usize], due);
+        if (latency_us == UNDELIVERED || lag_us > BEHIND_US)
+            && self.flows.table[flow as usize].has_been_live()
+        {
+            let sent_at = due + Nanos::from(lag_us) * 1000;
+            self.hostility.note_loss(&self.flows.table[flow as usize], due..sent_at);
         }
         let outage = &mut self.flows.table[flow as usize].outage;
         let due_us = (due / 1000) as u32;

@@ -131,7 +131,7 @@ impl Lane {
         }
         let probe = sweep.unanswered.entry(place).or_default();
         probe.tries.push(sent_at);
-        probe.from = flow.sender(flow.step);
+        (probe.from, probe.packet) = (flow.sender(flow.step), flow.control_packet(flow.step));
         let is_live = flow.is_live(self.now + MARGIN);
         if !is_live || probe.calm_tries(&self.record.drops) >= CALM_TRIES || probe.tries.len() >= MOST_TRIES {
             probe.given_up_live = is_live;

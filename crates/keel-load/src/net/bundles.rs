@@ -122,7 +122,9 @@ impl Bundles {
             Reading::Intact(packet, Tag::Genuine { lane, ticket }) => {
                 (Packed::new(GENUINE, side, &packet, lane, ticket), &[][..])
             }
-            Reading::Intact(packet, Tag::Forbidden) => (Packed::new(FORBIDDEN, side, &packet, 0, 0), &[][..]),
+            Reading::Intact(packet, Tag::Forbidden { kind, expired_ms }) => {
+                (Packed::new(FORBIDDEN, side, &packet, kind, expired_ms), &[][..])
+            }
             _ => (Packed::new(DAMAGED, side, &Packet { len, ..Packet::default() }, 0, 0), &*bytes),
         };
         self.add(to, &packed, rest);
@@ -217,7 +219,7 @@ pub(super) fn next_entry<'a>(bundle: &mut &'a [u8], at: Nanos) -> Option<Entry<'
         }
         _ if !packet.can_be_written() => None,
         GENUINE => Some(Entry::Packet(side, packet, Tag::Genuine { lane, ticket })),
-        FORBIDDEN => Some(Entry::Packet(side, packet, Tag::Forbidden)),
+        FORBIDDEN => Some(Entry::Packet(side, packet, Tag::Forbidden { kind: lane, expired_ms: ticket })),
         _ => bundle.split_off(..usize::from(packet.len)).map(|bytes| Entry::Damaged(side, bytes)),
     }
 }
@@ -228,6 +230,7 @@ mod tests {
 
     use super::*;
     use crate::frame::{self, flag};
+    use crate::workload::HostileKind;
 
     #[test]
     fn every_kind_of_packet_comes_out_of_a_bundle_as_it_went_in() {
@@ -250,9 +253,13 @@ mod tests {
             written(datagram, genuine, None),
             written(Packet { len: 8000, ..data }, genuine, None),
             written(segment(flag::ACK, frame::BARE_LEN), genuine, None),
-            written(segment(flag::SYN | flag::FIN, frame::SYN_LEN), Tag::Forbidden, None),
+            written(
+                segment(flag::SYN | flag::FIN, frame::SYN_LEN),
+                Tag::Forbidden { kind: 2, expired_ms: 7 },
+                None,
+            ),
         ];
-        sent.extend((0..3).map(|way| written(data, Tag::Forbidden, Some(way))));
+        sent.extend((0..3).map(|way| written(data, Tag::forbidden(HostileKind::Malformed), Some(way))));
         for bytes in &sent {
             bundles.add_packet(0, Side::Outside, bytes.len() as u16, |buffer| buffer.copy_from_slice(bytes));
         }

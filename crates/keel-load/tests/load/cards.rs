@@ -62,7 +62,7 @@ fn udp(from_port: u16, to: Ipv4Addr, to_port: u16) -> Vec<u8> {
     let mut bytes = [0; 46];
     let packet =
         Packet { source: (1, from_port), destination: (to.into(), to_port), len: 46, ..Packet::default() };
-    packet.write(Tag::Forbidden, &mut bytes);
+    packet.write(Tag::Genuine { lane: 0, ticket: 0 }, &mut bytes);
     [&ethernet::header([2; 6], [4; 6], ethernet::IPV4)[..], &bytes].concat()
 }
 

@@ -1,6 +1,8 @@
 //! Each kind of hostile packet is what it claims to be, and every one that gets through is counted.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::slice::from_ref;
 
 use keel_load::frame::End;
 use keel_load::{Breaches, nanos};
@@ -37,24 +39,62 @@ fn expired() {
 /// The NAT forwards nothing for a while, and then gives every flow that it has a timeout again.
 #[test]
 fn expired_flows_may_have_a_whole_timeout_again_only_after_an_outage() {
-    let leaks_after = |seconds: f64| {
-        let mut is_over = false;
-        let workload = "hostile = [{ kind = 'expired', per_s = 100 }]\nphase = [{ seconds = 18 }]";
-        let outcome = Rig::new(workload).play(|nat, frame| {
-            if frame.is_in(5.0..5.0 + seconds) {
-                return None;
-            }
-            if frame.at > nanos(5.0) && !std::mem::replace(&mut is_over, true) {
-                let udp = nat.flows.iter_mut().filter(|(key, flow)| !key.tcp && flow.expires > nanos(5.0));
-                udp.for_each(|(_, flow)| flow.expires = frame.at + nanos(4.0));
-            }
-            nat.forward(frame)
-        });
-        assert!(outcome.nat.refusals[&Refusal::Expired] > 100, "the attack did not resume");
-        outcome.findings().breaches.leaked
-    };
-    assert!(leaks_after(0.2) > 0);
-    assert_eq!(leaks_after(2.0), 0);
+    assert!(leaks_after(from_ref(&(5.0..5.2)), 0.0..0.0) > 0);
+    assert_eq!(leaks_after(from_ref(&(5.0..7.0)), 0.0..0.0), 0);
+}
+
+const EXPIRED_FOR_LONG: &str = "hostile = [{ kind = 'expired', per_s = 100 }]\nphase = [{ seconds = 18 }]";
+
+/// How many packets leak through a NAT that forwards nothing in these `breaks`, and gives its flows a timeout again after the last.
+/// Meanwhile the generator does not run in its `stall`.
+fn leaks_after(breaks: &[Range<f64>], stall: Range<f64>) -> u64 {
+    let (began, ended) = (nanos(5.0), nanos(breaks.last().map_or(stall.end, |last| last.end)));
+    let (mut rig, mut is_over) = (Rig::new(EXPIRED_FOR_LONG), false);
+    rig.stall = stall;
+    let outcome = rig.play(|nat, frame| {
+        if breaks.iter().any(|seconds| frame.is_in(seconds.clone())) {
+            return None;
+        }
+        if frame.at >= ended && !std::mem::replace(&mut is_over, true) {
+            let udp = nat.flows.iter_mut().filter(|(key, flow)| !key.tcp && flow.expires > began);
+            udp.for_each(|(_, flow)| flow.expires = frame.at + nanos(4.0));
+        }
+        nat.forward(frame)
+    });
+    assert!(outcome.nat.refusals[&Refusal::Expired] > 100, "the attack did not resume");
+    outcome.findings().breaches.leaked
+}
+
+/// The generator is the routers too. Most packets that were due in its stall still come through in time, so few are lost.
+#[test]
+fn a_stall_of_the_generator_may_be_an_outage_to_the_middlebox() {
+    assert_eq!(leaks_after(&[], 5.0..6.2), 0);
+    assert!(leaks_after(&[], 5.0..5.2) > 0);
+}
+
+#[test]
+fn breaks_add_up_to_an_outage_unless_they_are_far_apart() {
+    assert_eq!(leaks_after(&[5.0..5.4, 6.0..6.4, 7.0..7.4], 0.0..0.0), 0);
+    assert!(leaks_after(&[5.0..5.3, 7.0..7.3, 9.0..9.3], 0.0..0.0) > 0);
+}
+
+#[test]
+fn a_leak_is_told_with_its_reason_however_many_other_breaches_there_are() {
+    let rig = Rig::new("hostile = [{ kind = 'expired', per_s = 2 }, { kind = 'unsolicited', per_s = 2 }]");
+    let findings = rig.judge(|nat, frame| {
+        let mut out = nat.forward(frame.clone()).unwrap_or(Frame { side: frame.side.opposite(), ..frame });
+        // Until the attacks begin, every other packet comes out on the wrong side.
+        if out.is_in(0.0..1.0) && out.bytes[15] % 2 == 0 {
+            out.side = out.side.opposite();
+        }
+        Some(out)
+    });
+    let told = |words: &str| findings.breach_examples.iter().filter(|it| it.contains(words)).count() as u64;
+    assert!(findings.breaches.misdelivered > 100);
+    assert_eq!((told("misdelivered: "), told("leaked: ")), (100, findings.breaches.leaked));
+    let sent = ["unsolicited", "expired"].map(|kind| findings.hostile_sent[kind]);
+    assert_eq!([told("though it was unsolicited"), told("though its flow had expired ")], sent);
+    assert!(sent.iter().all(|&sent| sent > 0));
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod files;
 mod large_tables;
 mod leaks;
 mod limits;
+mod real_nat;
 mod survival;
 mod traffic;
 mod void;

@@ -122,12 +122,16 @@ impl Rig {
         self.play(middlebox).findings()
     }
 
+    pub fn scenario(&self) -> Scenario {
+        Scenario::new(self.workload.clone(), self.parameters).unwrap()
+    }
+
     /// `middlebox` is given each packet, and a correct NAT to use or abuse.
     pub fn play<Out: IntoIterator<Item = Frame>>(
         &self,
         mut middlebox: impl FnMut(&mut Nat, Frame) -> Out,
     ) -> Outcome {
-        let mut scenario = Scenario::new(self.workload.clone(), self.parameters).unwrap();
+        let mut scenario = self.scenario();
         if self.canaries > 0 {
             scenario.add_canaries(|subscriber| subscriber.to_bits() as usize % self.canaries);
         }

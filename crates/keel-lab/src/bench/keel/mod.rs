@@ -5,9 +5,10 @@ mod operator;
 mod settings;
 
 use anyhow::Result;
-use keel_load::Listing;
+use keel_load::frame::Packet;
 use keel_load::net::Generator;
 use keel_load::workload::Direction;
+use keel_load::{Listing, Side};
 
 pub use self::operator::{Operator, shard_of};
 pub use self::settings::settings_for;
@@ -95,6 +96,16 @@ impl Subject for Local {
         let daemons = powered.flat_map(|node| self.cluster.daemons(node));
         let exits = daemons.filter_map(|daemon| daemon.check_alive().err()).map(|exit| exit.to_string());
         exits.chain(self.operator.warnings()).collect()
+    }
+
+    fn explain(&self, side: Side, packet: &Packet) -> Option<String> {
+        let side = if side == Side::Inside { "inside" } else { "outside" };
+        let words = format!("explain --side {side} {packet}");
+        let answer =
+            self.cluster.keel().and_then(|mut keel| self.cluster.admin().run(keel.args(words.split(' '))));
+        let answer = answer.unwrap_or_else(|error| format!("{error:#}"));
+        let lines = answer.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" "));
+        Some(format!("`keel {words}` says: {}", Vec::from_iter(lines).join("; ")))
     }
 
     fn list(&self, generator: &Generator) -> Result<Option<Listing>> {

@@ -73,6 +73,8 @@ pub struct Report {
     pub faults: Vec<FaultReport>,
     /// After a run on one machine: the processes that had exited, each with the end of its log, and the subject's warnings.
     pub troubles: Vec<String>,
+    /// After a run on one machine: some flows whose probes went unanswered, each with what the subject says it would do with one.
+    pub silent_flows: Vec<String>,
     /// The subject's own, summed over its nodes, from time 0 to the end.
     pub counters: BTreeMap<String, u64>,
     /// For plots: seconds from time 0, the share of state that was unprotected, and resident memory.
@@ -178,6 +180,7 @@ impl Report {
             packets_unaccounted,
             faults,
             troubles: Vec::new(),
+            silent_flows: Vec::new(),
             counters,
             health: observed
                 .samples

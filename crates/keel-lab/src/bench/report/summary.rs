@@ -1,5 +1,6 @@
 //! A report in words.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use keel_load::Breaches;
@@ -7,10 +8,16 @@ use keel_load::Breaches;
 use super::{Report, Slices};
 use crate::bench::options::SubjectKind;
 
+/// Of each kind of breach. The JSON has more.
+const EXAMPLES: usize = 3;
+
 /// One line.
 pub fn verdict(report: &Report) -> String {
     match &report.traffic.void_because {
-        _ if report.traffic.breaches != Breaches::default() => "FAILED with a breach".to_owned(),
+        _ if report.traffic.breaches != Breaches::default() => {
+            let kinds = report.traffic.breaches.found().map(|(kind, count)| format!("{count} {kind}"));
+            format!("FAILED with a breach: {}", Vec::from_iter(kinds).join(", "))
+        }
         _ if report.packets_unaccounted > 0 => {
             format!("FAILED: {} packets were neither sent nor counted as dropped", report.packets_unaccounted)
         }
@@ -68,7 +75,15 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
         .flatten()
         .map(|(kind, count)| format!("{count} {}", kind.replace('_', " ")));
     row("breaches", breaches.collect::<Vec<_>>().join(", "));
-    traffic.breach_examples.iter().for_each(|example| row("", example.clone()));
+    let mut shown = BTreeMap::<_, usize>::new();
+    for example in &traffic.breach_examples {
+        let of_kind = shown.entry(example.split(':').next()).or_default();
+        *of_kind += 1;
+        if *of_kind <= EXAMPLES {
+            row("", example.clone());
+        }
+    }
+    report.silent_flows.iter().take(EXAMPLES).for_each(|flow| row("silent", flow.clone()));
     if survival.lost_flows_still_listed > 0 {
         row(
             "",
