@@ -6,8 +6,13 @@ use keel_load::{Parameters, Scenario, Workload, nanos};
 use super::options::{Options, Steering, SubjectKind};
 use super::yardstick;
 
+/// A flow may expire a second late, and so may its port's rest.
+const EXPIRES_WITHIN_S: f64 = 2.0;
+
 pub fn scenario(options: &Options, mut workload: Workload, pace: f64) -> Result<Scenario> {
-    let &Options { seed, scale, warmup: warmup_s, seconds, subject, .. } = options;
+    let &Options { seed, scale, warmup, seconds, subject, .. } = options;
+    let steady_s = (workload.timeouts.udp_s / pace + workload.port_rest_s + EXPIRES_WITHIN_S).ceil();
+    let warmup_s = if options.steady { Some(steady_s.max(warmup.unwrap_or(0.0))) } else { warmup };
     let yardstick = matches!(subject, SubjectKind::Bare | SubjectKind::Unreplicated);
     ensure!(
         !yardstick || workload.faults.is_empty(),

@@ -58,6 +58,9 @@ pub struct Options {
     /// Seconds of warm-up, in place of the workload's
     #[arg(long, value_name = "S")]
     pub warmup: Option<f64>,
+    /// Warm up until flows expire as fast as they open: for UDP's timeout at this pace, the rest of a port and 2 s, or for --warmup if that is longer
+    #[arg(long)]
+    pub steady: bool,
     /// End the run this long after the warm-up, if its phases last longer
     #[arg(long, value_name = "S")]
     pub seconds: Option<f64>,
