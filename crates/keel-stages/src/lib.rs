@@ -3,6 +3,10 @@
 //! Without the feature `enabled`, which only `make stages` turns on, every call here compiles to nothing.
 
 #[cfg(any(feature = "enabled", test))]
+#[cfg_attr(not(feature = "enabled"), allow(dead_code))]
+mod sampler;
+#[cfg(any(feature = "enabled", test))]
+#[cfg_attr(not(feature = "enabled"), allow(dead_code))]
 mod timer;
 
 use strum::{EnumCount, IntoStaticStr, VariantArray};
@@ -17,8 +21,12 @@ pub enum Stage {
     Round,
     /// The system call that reads what routers sent.
     KernelFromRouters,
-    /// Taking packets out of frames, steering them, and handing them off.
+    /// Taking packets out of frames.
+    Unwrap,
+    /// Finding their shards.
     Steer,
+    /// Handing them off, or parking them.
+    HandOff,
     /// The system call that sends to another node.
     KernelToPeers,
     /// The system call that reads what other nodes sent.
@@ -27,18 +35,30 @@ pub enum Stage {
     Cipher,
     /// Taking apart what other nodes sent.
     Sort,
-    /// Parsing packets and looking up their records.
+    /// Obeying verdicts.
+    Verdict,
+    /// Parsing packets, and the checks that need no state.
+    Classify,
+    /// Looking up their records.
     Lookup,
-    /// Running the network function, logging its changes and holding its packets.
-    Process,
+    /// Choosing each packet's path.
+    Dispatch,
+    /// Running the network function on the fast path, logging its changes and holding its packets. One entry may be a run of them.
+    FastPath,
+    /// The same on the general path, for a packet that seems to have no record.
+    Opening,
+    /// The same for any other.
+    General,
     /// Expiring records, and tending a backup's alarms.
     Expire,
     /// Sending records to a new backup, and indexing them there.
     Copy,
     /// Sealing batches, and queuing them and acknowledgements.
     Batch,
-    /// Applying batches on a backup.
+    /// Applying batches to a backup's records.
     Backup,
+    /// Bringing its indexes, timers and derived state up to date.
+    Settle,
     /// Releasing packets, and wrapping them for the wire.
     Release,
     /// The system call that sends to routers.
@@ -58,7 +78,7 @@ impl Stage {
     pub fn enter(self) -> Entered {
         Entered {
             #[cfg(feature = "enabled")]
-            before: timer::switch_to(self),
+            before: sampler::enter(self),
         }
     }
 
@@ -74,11 +94,11 @@ impl Stage {
 impl Drop for Entered {
     #[inline(always)]
     fn drop(&mut self) {
-        timer::switch_to(self.before);
+        sampler::switch_to(self.before);
     }
 }
 
-/// Call this after each round. Four times a second it writes the thread's timings and `counters` as one line of JSON, to a
+/// Call this after each round. Four times a second, or every `KEEL_STAGES_MS`, it writes the thread's timings and `counters` as one line of JSON, to a
 /// file of the thread's own in the directory that `KEEL_STAGES` names.
 #[inline(always)]
 #[allow(unused_variables)]

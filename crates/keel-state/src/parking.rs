@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use keel_memory::{PacketRef, prefetch_to_write};
+use keel_stages::Stage;
 
 use crate::decode::Malformed;
 use crate::engine::way_out::WayOut;
@@ -228,6 +229,7 @@ impl Parking {
         mut way_out: WayOut<'_, impl NetworkFunction>,
         output: &mut impl Output,
     ) -> Result<(), Malformed> {
+        let _stage = Stage::Verdict.enter();
         while Verdict::is_next(datagram) {
             self.prefetch_next(datagram);
             let mut left = PREFETCHED;

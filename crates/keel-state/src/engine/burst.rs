@@ -71,7 +71,7 @@ impl<F: NetworkFunction> Engine<F> {
         let _stage = Stage::Lookup.enter();
         let costly = self.look_up(burst);
         self.prepare(burst, costly);
-        let _stage = Stage::Process.enter();
+        let _stage = Stage::Dispatch.enter();
         for &shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role
                 && owner.time_was_set_at() != now
@@ -114,7 +114,7 @@ impl<F: NetworkFunction> Engine<F> {
         shards: &[ShardId],
         burst: &mut Burst<'p, 'a, F>,
     ) {
-        let _stage = Stage::Lookup.enter();
+        let _stage = Stage::Classify.enter();
         self.refusal.at_owner.earn(shards.len());
         self.packet_counts.count(shards);
         for (&mut (arrival, ref mut packet), &shard) in arrivals.iter_mut().zip(shards) {
@@ -194,6 +194,7 @@ impl<F: NetworkFunction> Engine<F> {
     #[inline(never)]
     fn process(&mut self, now: Time, staged: &mut Staged<'_, '_, F>) {
         let (shard, guess) = (staged.shard, staged.guess.slot());
+        let _stage = if guess.is_none() { Stage::Opening } else { Stage::General }.enter();
         let (packet, class) = staged.parts::<true, true>();
         let Shard { role: Role::Owner(owner), refuses_until, .. } = &mut self.shards[shard.index()] else {
             return;
@@ -251,6 +252,7 @@ fn fast_path<
     slot: Slot,
     packets: &mut [Staged<'_, '_, F>],
 ) -> usize {
+    let _stage = Stage::FastPath.enter();
     let [first, rest @ ..] = packets else { return 0 };
     let is_of_run = |next: &&Staged<'_, '_, F>| {
         IS_RUN

@@ -122,7 +122,7 @@ impl Io for Sockets {
         if frames == 0 {
             return Read { items: Vec::new(), rejected: 0, arrived, more };
         }
-        let _stage = Stage::Steer.enter();
+        let _stage = Stage::Unwrap.enter();
         let mut items = inlet.packets(trains, &mut self.ingress, |frame| {
             let passed_on =
                 self.link_frames.admits(arrived, &frame) && (self.tell_control_thread)(News::Frame(frame));
