@@ -162,21 +162,22 @@ impl Findings {
         }
     }
 
-    /// The longest outage that is due to a fault at `from_s`, if the next is at `to_s`.
-    pub fn outage_ms_between(&self, from_s: f64, to_s: f64) -> f64 {
+    /// The longest outage that is due to a fault at `from_s`, if the next is at `to_s`: the second when it began, and its length in
+    /// milliseconds.
+    pub fn outage_between(&self, from_s: f64, to_s: f64) -> (f64, f64) {
         longest_between(&self.outages_ms, from_s, to_s)
     }
 
-    /// The same, counting only packets that were lost.
+    /// The length of the same, counting only packets that were lost.
     pub fn longest_loss_ms_between(&self, from_s: f64, to_s: f64) -> f64 {
-        longest_between(&self.losses_ms, from_s, to_s)
+        longest_between(&self.losses_ms, from_s, to_s).1
     }
 }
 
-fn longest_between(spans_ms: &[(f64, f64)], from_s: f64, to_s: f64) -> f64 {
+fn longest_between(spans_ms: &[(f64, f64)], from_s: f64, to_s: f64) -> (f64, f64) {
     let early = (BEFORE_FAULT + MILLISECOND) as f64 / 1e9;
     let between = spans_ms.iter().filter(|(at_s, _)| (from_s - early..to_s - early).contains(at_s));
-    between.map(|&(_, millis)| millis).fold(0.0, f64::max)
+    between.copied().max_by(|one, other| one.1.total_cmp(&other.1)).unwrap_or_default()
 }
 
 /// Lost flows lose their packets too, and can miss `loss` by themselves. That must not excuse them.

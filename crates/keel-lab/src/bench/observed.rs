@@ -8,7 +8,7 @@ use keel_load::workload::Action;
 use keel_load::{Listing, Nanos, SECOND, Scenario};
 
 use super::faults::{self, Struck};
-use super::subject::Subject;
+use super::subject::{Silence, Subject};
 use super::watch::{self, Sample};
 use crate::system::wait;
 
@@ -22,6 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub struct Observed {
     pub samples: Vec<Sample>,
     pub faults: Vec<Struck>,
+    pub silences: Vec<Silence>,
     pub lanes: usize,
 }
 
@@ -48,7 +49,8 @@ pub fn observe(
         (watch::watch(scenario, subject, generator), thread.join().expect("it does not panic"))
     });
     let (faults, listing) = struck_and_listed?;
-    Ok((Observed { faults, samples: samples?, lanes }, listing))
+    let silences = if faults.is_empty() { Vec::new() } else { subject.silences(generator) };
+    Ok((Observed { faults, samples: samples?, silences, lanes }, listing))
 }
 
 impl Observed {

@@ -7,7 +7,7 @@ use anyhow::Result;
 use keel_load::frame::Packet;
 use keel_load::net::Generator;
 use keel_load::workload::Direction;
-use keel_load::{Listing, Side};
+use keel_load::{Listing, Nanos, Side};
 
 use crate::cluster::Loss;
 
@@ -43,6 +43,16 @@ pub struct Health {
     pub holders: Vec<Vec<usize>>,
     /// By node: what it has counted since it started, if it answered.
     pub counters: Vec<BTreeMap<String, u64>>,
+}
+
+/// A time that a node was missed, by the other nodes' account.
+#[derive(Debug)]
+pub struct Silence {
+    pub node: String,
+    /// By the generator's clock.
+    pub last_heard: Nanos,
+    /// Each step that they took, in milliseconds from then.
+    pub steps_ms: BTreeMap<String, f64>,
 }
 
 /// A middlebox, running.
@@ -85,6 +95,11 @@ pub trait Subject: Sync {
 
     /// What is wrong with it, in words. A rare failure may never come again, and its logs go with the lab.
     fn troubles(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Those that it remembers, oldest first.
+    fn silences(&self, _generator: &Generator) -> Vec<Silence> {
         Vec::new()
     }
 

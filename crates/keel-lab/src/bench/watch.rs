@@ -30,6 +30,8 @@ pub struct Sample {
     pub failovers: usize,
     pub layout: u64,
     pub counters: BTreeMap<String, u64>,
+    /// By node and reason.
+    pub drops: BTreeMap<(usize, String), u64>,
 }
 
 impl Sample {
@@ -71,7 +73,11 @@ pub fn watch(scenario: &Scenario, subject: &dyn Subject, generator: &Generator) 
                     // A count that went down belongs to a node that restarted.
                     let before =
                         counts_seen.insert((node, name.clone()), count).filter(|before| *before <= count);
-                    *total.counters.entry(name).or_default() += count - before.unwrap_or(0);
+                    let gained = count - before.unwrap_or(0);
+                    if let Some(reason) = name.strip_prefix("drop_") {
+                        *total.drops.entry((node, reason.to_owned())).or_default() += gained;
+                    }
+                    *total.counters.entry(name).or_default() += gained;
                 }
             }
         }

@@ -33,7 +33,7 @@ pub use etcd_tls::issue_certificates;
 pub use fencing::FENCE_AGENT;
 pub use function::Function;
 pub use loss::{Loss, Port};
-pub use reports::{Flow, NodeState, NodeStatus, ShardStatus, Stall, Status};
+pub use reports::{Event, Flow, NodeState, NodeStatus, ShardStatus, Stall, Status};
 pub use rings::{Delay, Fabric};
 pub use setting::Setting;
 pub use switch::Switch;

@@ -137,6 +137,23 @@ pub struct Flow<End = SocketAddrV4> {
     pub node: String,
 }
 
+/// One of `keel events`.
+#[derive(Debug, Deserialize)]
+pub struct Event {
+    /// The node that fell silent.
+    pub node: String,
+    /// When.
+    pub last_heard: jiff::Timestamp,
+    /// The rest, among which are the times of its steps.
+    #[serde(flatten)]
+    pub details: serde_json::Map<String, serde_json::Value>,
+}
+
+#[derive(Deserialize)]
+struct EventList {
+    events: Vec<Event>,
+}
+
 #[derive(Deserialize)]
 struct FlowList<End> {
     flows: Vec<Flow<End>>,
@@ -147,6 +164,11 @@ impl Cluster {
     /// Runs `keel status`.
     pub fn status(&self) -> Result<Status> {
         self.report("status", &[])
+    }
+
+    /// Runs `keel events --all`.
+    pub fn events(&self) -> Result<Vec<Event>> {
+        Ok(self.report::<EventList>("events", &["--all"])?.events)
     }
 
     /// Runs `keel flows` with these filters. It is an error if any shard did not answer.

@@ -94,7 +94,7 @@ fn a_late_packet_ends_a_loss_but_not_an_outage() {
 fn a_fault_excuses_its_own_window_and_no_more() {
     let excused = blackout(KILL, 3.0..3.29);
     assert_passes(&excused);
-    assert_near(excused.outage_ms_between(1.0, 4.0), 280.0, 0.05);
+    assert_near(excused.outage_between(1.0, 4.0).1, 280.0, 0.05);
     assert_misses(&blackout(KILL, 2.85..3.0), &["loss", "refused"]);
     assert_misses(&blackout(KILL, 3.0..3.4), &["loss", "outage_ms", "refused"]);
     assert_passes(&blackout("", 0.5..1.0));

@@ -5,16 +5,18 @@ mod operator;
 mod settings;
 
 use anyhow::Result;
+use jiff::Timestamp;
 use keel_load::frame::Packet;
 use keel_load::net::Generator;
 use keel_load::workload::Direction;
-use keel_load::{Listing, Side};
+use keel_load::{Listing, Nanos, Side};
+use serde_json::Value;
 
 pub use self::operator::{Operator, shard_of};
 pub use self::settings::settings_for;
-use super::subject::{Blow, Health, Subject};
+use super::subject::{Blow, Health, Silence, Subject};
 use crate::Cluster;
-use crate::cluster::Fabric;
+use crate::cluster::{Event, Fabric};
 use crate::system::wait;
 
 /// A cluster on this machine.
@@ -96,6 +98,17 @@ impl Subject for Local {
         let daemons = powered.flat_map(|node| self.cluster.daemons(node));
         let exits = daemons.filter_map(|daemon| daemon.check_alive().err()).map(|exit| exit.to_string());
         exits.chain(self.operator.warnings()).collect()
+    }
+
+    fn silences(&self, generator: &Generator) -> Vec<Silence> {
+        let silence = |Event { node, last_heard, details }| {
+            let ago = Timestamp::now().duration_since(last_heard).unsigned_abs();
+            let step =
+                |(name, ms): (String, Value)| Some((name.strip_suffix("_ms")?.to_owned(), ms.as_f64()?));
+            let last_heard = generator.now().saturating_sub(ago.as_nanos() as Nanos);
+            Silence { node, last_heard, steps_ms: details.into_iter().filter_map(step).collect() }
+        };
+        self.cluster.events().unwrap_or_default().into_iter().map(silence).collect()
     }
 
     fn explain(&self, side: Side, packet: &Packet) -> Option<String> {

@@ -5,6 +5,7 @@ mod machines;
 mod plot;
 mod slices;
 pub mod summary;
+mod trace;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,10 +15,14 @@ use serde::Serialize;
 
 pub use self::machines::Machines;
 pub use self::slices::{Bundles, Limits, LostSlice, Machine, Slices};
+use self::trace::Trace;
 use super::cores;
 use super::observed::Observed;
 use super::options::{Options, Steering, SubjectKind};
 use super::watch::Sample;
+
+/// A node was last heard no longer than this before the fault that silenced it.
+const LAST_HEARD_WITHIN: Nanos = SECOND / 10;
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -93,6 +98,7 @@ pub struct FaultReport {
     /// Until the subject said that all its state was on two nodes. If it never did, until the run ended.
     pub reprotect_s: f64,
     pub reprotected: bool,
+    pub trace: Trace,
 }
 
 impl Report {
@@ -126,7 +132,11 @@ impl Report {
             let (protected_at, reprotected) = observed.protected_again(fault.at, next);
             let reprotect_s = protected_at.saturating_sub(counts_from) as f64 / 1e9;
             missed.extend((reprotect_s > limit_s).then_some("reprotect_s"));
-            let outage_ms = traffic.outage_ms_between(since_start(fault.at), since_start(next));
+            let (began_s, outage_ms) = traffic.outage_between(since_start(fault.at), since_start(next));
+            let began = (scenario.start() as f64 + began_s * 1e9) as Nanos;
+            let outage = (outage_ms > 0.0).then(|| began..began + (outage_ms * 1e6) as Nanos);
+            let is_ours = |at: Nanos| (fault.at..next).contains(&(at + LAST_HEARD_WITHIN));
+            let silences = Vec::from_iter(observed.silences.iter().filter(|it| is_ours(it.last_heard)));
             faults.push(FaultReport {
                 at_s: since_start(fault.at),
                 what: fault.to_string(),
@@ -134,6 +144,7 @@ impl Report {
                 longest_loss_ms: traffic.longest_loss_ms_between(since_start(fault.at), since_start(next)),
                 reprotect_s,
                 reprotected,
+                trace: Trace::new(scenario.start(), outage, &observed.samples, &silences),
             });
         }
         let false_failovers = observed.false_failovers(options.nodes.into());

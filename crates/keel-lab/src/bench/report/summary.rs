@@ -131,6 +131,7 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
                 fault.what, fault.outage_ms, fault.longest_loss_ms, fault.reprotect_s
             ),
         );
+        fault.trace.lines().for_each(|line| row("", line));
     }
     row("failovers", format!("{} with no fault", report.false_failovers));
     if let (Some(cores), Some(bytes), Some(each)) =
