@@ -97,6 +97,11 @@ impl Map {
         })
     }
 
+    /// When this node learnt of a shard's entry.
+    pub(crate) fn learnt_at(&self, shard: ShardId) -> Option<Time> {
+        self.entries[shard.index()].as_ref().map(|&(_, at)| at)
+    }
+
     /// The entries that `is_wanted`, which is told when each was learnt, in groups. The latest come first. An entry grows
     /// with its past, so a group is measured by the `members` that it names.
     pub(crate) fn pages(

@@ -178,6 +178,7 @@ impl Guess {
             policy: 0,
             table_size: situation.table_size,
             rests_until: Time::default(),
+            stores_rest: true,
         };
         let enlisted = reconciler.enlistments().pop().map(|(.., member)| member);
         (reconciler.steps().pop().map(|(_, step)| step), reconciler.is_stranded(SHARD, &entry), enlisted)

@@ -31,6 +31,7 @@ impl World {
                 cause: Cause::Move,
                 losses: 0,
                 opens_at_ms: 0,
+                rest_s: 0,
                 sizing: None,
                 worker: None,
                 home: None,

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Member, NodeId, Resize, ShardId, Sizing, WorkerNumber};
+use crate::{Epoch, Member, NodeId, Resize, ShardId, Since, Sizing, WorkerNumber};
 
 /// The most backups that an entry may name, including those that a planned move adds for a while.
 pub const MAX_BACKUPS: usize = 4;
@@ -95,6 +95,9 @@ pub struct Entry {
     /// The node that is to own it whenever it can, since the shard was last moved for its load.
     #[serde(default)]
     pub home: Option<NodeId>,
+    /// The longest that any of its ports may be resting for, in seconds. It outlasts a policy that has lowered that (rule 11).
+    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
+    pub rest_s: u32,
 }
 
 /// Each shard's worker, by the newest entries that it has been shown. One thread writes it, and any may read it.

@@ -10,7 +10,7 @@ use super::Control;
 use crate::detector::Peer;
 
 /// How many members its entries may name, so that a heartbeat fits in one datagram.
-pub(super) const MEMBERS_IN_HEARTBEAT: usize = 30;
+pub(super) const MEMBERS_IN_HEARTBEAT: usize = 28;
 /// A peer's own watch is usually quicker than heartbeats, so it is given this many beats' start.
 const HEAD_START: usize = 2;
 /// For how long the holders of a shard tell each other of a new policy's entry before any other.

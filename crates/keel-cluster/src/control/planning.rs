@@ -28,6 +28,7 @@ impl Control {
             policy: self.policy.held,
             table_size: self.policy.table_size,
             rests_until: self.policy.rests_until.max(self.policy.peers_rest_until),
+            stores_rest: self.formats.newest.runtime >= 16,
         }
     }
 

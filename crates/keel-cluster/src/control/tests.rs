@@ -89,6 +89,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         owner: run,
         backups: vec![Member { node: NodeId(46), ..run }],
         opens_at_ms: 120_000,
+        rest_s: keel_state::ShardTime::MAX_SPAN.as_secs() as u32,
         policy: 100_000,
         sizing: Some(
             Sizing::new(TableSize { records: 1 << 26, derived: [1 << 20, 1 << 13, 0] }).finished_in(epoch),

@@ -182,6 +182,7 @@ impl Reconciler<'_> {
             sizing: self.table_size.map(Sizing::new),
             worker: self.placement.worker(shard),
             home: None,
+            rest_s: lost.map_or(0, |lost| lost.rest_s).max(self.rest_s()),
         })
     }
 
@@ -189,7 +190,8 @@ impl Reconciler<'_> {
     /// one wrong clock or one old disk shortens nothing (rule 11).
     fn remaining_rest(&self, lost: &Entry) -> Duration {
         let rested = lost.listed().map(|member| self.members.downtime(member)).min();
-        self.settings.rest.saturating_sub(rested.unwrap_or_default()).max(self.rests_until.since(self.now))
+        let rest = self.settings.rest.max(Duration::from_secs(lost.rest_s.into()));
+        rest.saturating_sub(rested.unwrap_or_default()).max(self.rests_until.since(self.now))
     }
 
     /// Whether a shard that is short of copies may have this node as a backup. That does not wait for its probation,

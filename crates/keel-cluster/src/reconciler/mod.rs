@@ -62,6 +62,8 @@ pub struct Reconciler<'a> {
     pub table_size: Option<TableSize>,
     /// Until when a port may rest by an earlier policy, whose rest was longer.
     pub rests_until: Time,
+    /// Whether every node can read an entry that [has its rest](Entry::rest_s).
+    pub stores_rest: bool,
 }
 
 impl Reconciler<'_> {
@@ -185,8 +187,21 @@ impl Reconciler<'_> {
         let sizes = entry.sizing.zip(self.table_size);
         let is_missized =
             entry.policy == self.policy && sizes.is_some_and(|(its, ours)| its.towards(ours) != its);
-        ((entry.policy < self.policy || is_missized) && all_complete(entry, complete) && !is_handing_over)
-            .then(|| self.next_entry(shard, entry, self.me, entry.backups.clone(), Cause::Policy))
+        // Every rest that began under this entry is the policy's, and the earlier ones are over by now.
+        let has_rested = entry.policy == self.policy
+            && self.map.learnt_at(shard).is_some_and(|at| self.now.since(at).as_secs() > entry.rest_s.into());
+        let rest_s = self.rest_s().max(if has_rested { 0 } else { entry.rest_s });
+        let is_outdated = entry.policy < self.policy || is_missized || entry.rest_s != rest_s;
+        (is_outdated && all_complete(entry, complete) && !is_handing_over).then(|| Entry {
+            rest_s,
+            ..self.next_entry(shard, entry, self.me, entry.backups.clone(), Cause::Policy)
+        })
+    }
+
+    /// The longest that a port may be resting for, by all that this node knows of policies.
+    fn rest_s(&self) -> u32 {
+        let rest = self.settings.rest.max(self.rests_until.since(self.now));
+        if self.stores_rest { rest.as_secs_f64().ceil() as u32 } else { 0 }
     }
 
     /// Lets the shard use its new size, once every holder has a table of that (rule 19).
@@ -249,6 +264,7 @@ impl Reconciler<'_> {
             policy: old.policy.max(self.policy),
             sizing: old.sizing.map(|sizing| size.map_or(sizing, |size| sizing.towards(size))),
             home: old.home.filter(|&home| !self.members.is_draining(home)),
+            rest_s: old.rest_s.max(self.rest_s()),
             ..*old
         }
     }

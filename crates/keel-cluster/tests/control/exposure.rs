@@ -277,11 +277,30 @@ fn a_shard_that_is_lost_after_the_rest_was_lowered_stays_closed_for_what_is_left
     }
 }
 
+/// The entry is all that outlasts the first cluster's nodes.
 #[test]
-#[should_panic = "its ports rest for only 1000 ms"]
-fn open_bug_a_lost_shard_keeps_the_old_rest_though_every_node_has_restarted() {
-    let closed_ms = closed_ms_after_a_shorter_rest(500, [false; 2]);
-    assert!(closed_ms > 100_000, "its ports rest for only {closed_ms} ms");
+fn a_lost_shard_keeps_the_old_rest_though_every_node_has_restarted() {
+    let with_rests = |rests: &[u64]| {
+        let mut cluster = Cluster::new(3, 2, 1).in_newest_format();
+        for &seconds in rests {
+            cluster.nodes.iter_mut().for_each(|it| it.set_rest(cluster.now, Duration::from_secs(seconds)));
+            cluster.run(500);
+        }
+        cluster
+    };
+    for (millis, closed_ms) in [(0, 120_000), (119_000, 120_000), (126_000, 1000)] {
+        let mut before = with_rests(&[120, 1]);
+        before.run(millis);
+        let rest_s = entries(&before).next().unwrap().rest_s;
+        let mut after = with_rests(&[1]);
+        [3, 4]
+            .into_iter()
+            .for_each(|node| after.register(&Registration { gone: true, ..registration(node) }));
+        put(&mut after, Entry { epoch: Epoch(100), rest_s, ..first_entry(&[3, 4]) });
+        after.run(2000);
+        let entry = entries(&after).next().unwrap();
+        assert_eq!((entry.losses, entry.opens_at_ms), (1, closed_ms), "after {millis} ms");
+    }
 }
 
 /// Node 1 has stalled and was replaced. Then the owner has ended, or else the shard goes on.

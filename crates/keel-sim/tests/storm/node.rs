@@ -264,6 +264,7 @@ impl World {
             policy: node.policy,
             table_size: None,
             rests_until: Time::default(),
+            stores_rest: true,
         };
         let entries = node.map.iter().filter_map(|(shard, entry)| Some((shard, entry?)));
         let stranded = entries.filter(|(shard, entry)| reconciler.is_stranded(*shard, entry));

@@ -85,6 +85,7 @@ pub fn first_entry(holders: &[usize]) -> Entry {
         cause: Cause::Created,
         losses: 0,
         opens_at_ms: 0,
+        rest_s: 0,
         awaits_kept: false,
         may_enlist: false,
         policy: 0,
