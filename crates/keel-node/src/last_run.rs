@@ -113,12 +113,19 @@ impl Reading {
         }
         Some(Duration::from_millis(passed_ms))
     }
+
+    /// The same for the time since a run ended that was still going at `earlier`, if neither the wall clock nor the note's age is trusted.
+    /// No run outlasts a reboot.
+    fn since_reboot(&self, earlier: &Self) -> Duration {
+        Duration::from_millis(if self.boot_id == earlier.boot_id { 0 } else { self.uptime_ms })
+    }
 }
 
 impl Note {
     /// The map in another etcd may not say who last had the shards.
-    fn downtime_in(&self, etcd_id: u64, last: Member, now: &Reading) -> Duration {
-        if self.etcd_id == etcd_id { self.downtime(last, now) } else { Duration::ZERO }
+    fn downtime_in(&self, etcd_id: u64, last: Member, now: &Reading, is_trusted: bool) -> Duration {
+        let most = if is_trusted { Duration::MAX } else { now.since_reboot(&self.at) };
+        if self.etcd_id == etcd_id { self.downtime(last, now).min(most) } else { Duration::ZERO }
     }
 
     /// A note of any run but the `last` that registered is from an old disk.
@@ -163,7 +170,7 @@ pub(crate) fn downtime(node: &Node, last: Member, etcd_id: u64) -> Duration {
             "the wall clock is not synchronised, or was not, so the time that this node was down is not counted"
         );
     }
-    note.downtime_in(etcd_id, last, &now)
+    note.downtime_in(etcd_id, last, &now, node.trust_wall_clock)
 }
 
 /// A disk may hang, so this has a thread of its own.
@@ -237,11 +244,19 @@ mod tests {
 
     /// The node was down for a minute. Its clock is ten minutes ahead, or its disk took no write for as long before.
     #[test]
-    #[should_panic = "its ports rest too briefly"]
-    fn open_bug_a_wrong_clock_or_disk_adds_nothing_to_a_blackout() {
-        let counted_s =
-            downtime_s(reading(1000, Some(0), "a", 9), reading(1000 + 60 + 600, Some(0), "b", 30));
-        assert!(counted_s <= 60, "its ports rest too briefly");
+    fn a_wrong_clock_or_disk_adds_nothing_to_a_blackout() {
+        let note = Note {
+            run: member(0),
+            at: reading(1000, Some(0), "a", 9),
+            etcd_id: 1,
+            revision: 1,
+            format: None,
+        };
+        let counted_s = |now| note.downtime_in(1, member(0), &now, false).as_secs();
+        assert_eq!(counted_s(reading(1000 + 60 + 600, Some(0), "b", 30)), 30);
+        assert_eq!(counted_s(reading(1000 + 60 + 600, Some(0), "a", 9 + 60 + 600)), 0);
+        // Its disk was moved to a server that has been up for long.
+        assert_eq!(counted_s(reading(1000 + 60, Some(0), "b", 90_000)), 60 - 5);
     }
 
     #[test]
@@ -285,7 +300,7 @@ mod tests {
             format: None,
         };
         let downtime_s =
-            |etcd_id| note.downtime_in(etcd_id, member(0), &reading(1100, Some(0), "b", 60)).as_secs();
+            |etcd_id| note.downtime_in(etcd_id, member(0), &reading(1100, Some(0), "b", 60), true).as_secs();
         assert_eq!([1, 2].map(downtime_s), [95, 0]);
     }
 

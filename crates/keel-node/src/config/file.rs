@@ -56,7 +56,8 @@ pub struct Node {
     /// Where it notes that it is running. A relative path starts from the configuration's folder.
     #[serde(default = "last_run_file")]
     pub last_run_file: PathBuf,
-    /// Whether the wall clock is right even if the kernel does not call it synchronised.
+    /// Whether the wall clock is right, even if the kernel does not call it synchronised, and the last note is on time.
+    /// All the time since that note then counts as downtime, and not only that since a reboot.
     #[serde(default)]
     pub trust_wall_clock: bool,
 }
