@@ -7,9 +7,9 @@ use keel_cluster::Registration;
 use keel_roster::{Seat, Step};
 use tokio::task::JoinSet;
 
-use crate::client::{connect, in_time, read};
+use crate::client::{connect, in_time};
 use crate::layout::Layout;
-use crate::{Contents, Error, Etcd, Tls};
+use crate::{Error, Etcd, Tls};
 
 /// The server in a URL such as `https://192.0.2.10:2380`.
 pub fn server_in(url: &str) -> Option<Ipv4Addr> {
@@ -63,6 +63,10 @@ pub struct RaftStatus {
     pub leads: bool,
     /// The last entry that it knows to be committed.
     pub committed: u64,
+    /// The last that it has applied.
+    pub applied: u64,
+    /// That of its contents.
+    pub revision: i64,
 }
 
 impl LocalMember {
@@ -79,12 +83,9 @@ impl LocalMember {
             has_leader: status.leader() != 0,
             leads: status.header().is_some_and(|header| header.member_id() == status.leader()),
             committed: status.raft_index(),
+            applied: status.raft_applied_index(),
+            revision: status.header().map_or(0, |header| header.revision()),
         })
-    }
-
-    /// Everything that the cluster has stored.
-    pub async fn read(&self) -> Result<Contents, Error> {
-        Ok(in_time(read(&self.client, &self.layout)).await?.0)
     }
 
     /// The nodes, without the map, which may be large.
@@ -107,24 +108,6 @@ impl LocalMember {
             }
             // A member notes on its disk that an entry is committed only when it stores the next.
             Ok(client.txn(self.layout.empty_write()).await.map(drop)?)
-        })
-        .await
-    }
-
-    /// All its contents, as `etcdctl snapshot save` would write them.
-    pub async fn snapshot(&self) -> Result<Vec<u8>, Error> {
-        let (mut stream, mut bytes) = (self.client.clone().snapshot().await?, Vec::new());
-        while let Some(piece) = in_time(async { Ok(stream.message().await?) }).await? {
-            bytes.extend(piece.blob());
-        }
-        Ok(bytes)
-    }
-
-    /// Makes its etcd the [confirmed](Contents::is_confirmed) one.
-    pub async fn confirm(&self) -> Result<(), Error> {
-        let identity = self.layout.confirmation(&self.read().await?);
-        in_time(async {
-            Ok(self.client.clone().put(self.layout.identity(), identity, None).await.map(drop)?)
         })
         .await
     }

@@ -77,6 +77,8 @@ enum ClusterCommand {
     Forget(commands::Forget),
     /// After etcd was restored, wiped or damaged, write back the map that the running nodes remember. No flow is lost.
     RestoreMap(commands::RestoreMap),
+    /// Start etcd without servers that stay off, as after a blackout, unless that is known to be unsafe. It first asks.
+    ResumeEtcd(commands::ResumeEtcd),
     /// Make a read-only key and a configuration, for a help desk or for monitoring.
     Grant(commands::Grant),
     /// List who changed the cluster, ended flows or looked up subscribers.
@@ -103,7 +105,9 @@ pub fn main<S: Sections, C: Subcommand>(
     }
     let result = match command {
         Command::Own(command) => run(command, &config),
-        Command::Cluster(command) => Config::load::<S>(&config).and_then(|config| command.run(&config)),
+        Command::Cluster(command) => {
+            Config::load::<S>(&config).and_then(|loaded| command.run(&loaded, &config))
+        }
         Command::CheckConfig(command) => done(command.run::<S>(&config)),
         Command::Etcd(command) => done(command.run(&config)),
         Command::GuardEtcd(guard) => done(guard.run()),
@@ -140,13 +144,13 @@ fn refuse(error: &clap::Error) -> ! {
 }
 
 impl ClusterCommand {
-    fn run(self, config: &Config) -> Result<ExitCode> {
+    fn run(self, config: &Config, path: &Path) -> Result<ExitCode> {
         if !matches!(self, Self::Status(_) | Self::Top(_) | Self::Events(_) | Self::Policy(_)) {
             config.check_full_key()?;
         }
         done(match self {
             Self::Create(command) => command.run(config),
-            Self::Status(command) => return command.run(config),
+            Self::Status(command) => return command.run(config, path),
             Self::Top(command) => command.run(config),
             Self::Events(command) => command.run(config),
             Self::Policy(command) => command.run(config),
@@ -155,6 +159,7 @@ impl ClusterCommand {
             Self::Undrain(command) => command.undrain(config),
             Self::Forget(command) => command.run(config),
             Self::RestoreMap(command) => command.run(config),
+            Self::ResumeEtcd(command) => command.run(config, path),
             Self::Grant(command) => command.run(config),
             Self::AuditLog(command) => command.run(config),
             Self::Upgrade(command) => command.run(config),

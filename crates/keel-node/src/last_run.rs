@@ -1,6 +1,6 @@
 //! Notes on disk that the node is running, so that its next run can tell for how long it was down. Ports that have rested
-//! through a blackout then need not rest again (rule 11). The note also tells etcd's guard that the run is over, and
-//! what it had seen (rule 16). And it names the newest format that any of the node's files may be in (rule 20).
+//! through a blackout then need not rest again (rule 11). The note also tells etcd's guard what the node
+//! had seen (rule 16). And it names the newest format that any of the node's files may be in (rule 20).
 
 use std::fs::{self, File};
 use std::io;
@@ -41,19 +41,11 @@ struct Stamp {
     format: Option<Format>,
 }
 
-/// What a run that is over noted last.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct EndedRun {
-    pub run: Member,
-    /// That of the last entry or policy which it had from etcd.
-    pub revision: i64,
-}
-
 /// A revision, which means something only in its own etcd.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Seen {
-    etcd_id: u64,
-    revision: i64,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seen {
+    pub etcd_id: u64,
+    pub revision: i64,
 }
 
 /// The latest revision that this run has seen of the etcd which it believes. A new one is noted at once.
@@ -155,10 +147,9 @@ pub(crate) fn check_format(config: &Config) -> Result<()> {
     }
 }
 
-/// The run that the note at `path` is of, if that is over. A node holds a lock on the file while it runs.
-pub(crate) fn ended(path: &Path) -> Option<EndedRun> {
-    File::open(path).ok()?.try_lock().ok()?;
-    read(path).map(|Note { run, revision, .. }| EndedRun { run, revision })
+/// What the node whose note is at `path` last had from etcd.
+pub(crate) fn seen(path: &Path) -> Option<Seen> {
+    read(path).map(|Note { etcd_id, revision, .. }| Seen { etcd_id, revision })
 }
 
 /// For how long the `last` run of this node has provably been over.
@@ -208,7 +199,8 @@ pub(crate) fn keep_noting(
     Ok(seen)
 }
 
-/// In place, since a rename may reach the disk many seconds after the file. Returns it, locked.
+/// In place, since a rename may reach the disk many seconds after the file. Returns it, locked: a guard of format 15
+/// takes the run for over if it is not.
 fn write(path: &Path, note: &Note) -> io::Result<File> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
     file.lock_shared()?;
@@ -268,14 +260,13 @@ mod tests {
     }
 
     #[test]
-    fn a_run_has_ended_only_once_it_no_longer_holds_its_note() {
+    fn a_run_holds_its_note_and_others_can_read_it() {
         let path = std::env::temp_dir().join(format!("keel-last-run-{}", std::process::id()));
         let note =
             Note { run: member(0), at: reading(1000, None, "a", 9), etcd_id: 1, revision: 7, format: None };
-        let held = write(&path, &note).unwrap();
-        let while_held = ended(&path).map(|it| it.revision);
-        held.unlock().unwrap();
-        assert_eq!([while_held, ended(&path).map(|it| it.revision)], [None, Some(7)]);
+        let _held = write(&path, &note).unwrap();
+        assert!(File::open(&path).unwrap().try_lock().is_err());
+        assert_eq!(seen(&path), Some(Seen { etcd_id: 1, revision: 7 }));
         fs::remove_file(path).unwrap();
     }
 

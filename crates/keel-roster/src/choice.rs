@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use crate::{Roster, Seat};
 
 /// One member alone could not tell that its disk is old, and nodes take it for a stray.
-pub(crate) const FEWEST_VOTERS: usize = 2;
+const FEWEST_VOTERS: usize = 2;
 const USUAL_VOTERS: usize = 3;
 /// With as many nodes or more.
 const MOST_VOTERS: usize = 5;

@@ -5,11 +5,7 @@
 mod choice;
 mod roster;
 mod start;
-mod succession;
 
 pub use choice::{Server, State, Step, next_step};
 pub use roster::{Change, Position, Roster, Rosters, Seat};
 pub use start::{Answer, Disk, Objection, Return, objections, way_back};
-pub use succession::{
-    Estate, Estates, Stranger, Survey, choose_heir, heir_of, is_outdated, logs_left_to, may_claim, may_found,
-};

@@ -50,7 +50,7 @@ impl Answer {
 pub enum Objection {
     /// The member is not on the roster that it goes by, or there is none.
     NotListed,
-    /// It is the only voter, as just after a new etcd was founded from its disk, so nobody could say that the disk is old.
+    /// It is the only voter, so nobody could say that the disk is old.
     Alone,
     /// That server may be alone in knowing the latest writes, even if it is listed only as a learner.
     Silent(Ipv4Addr),

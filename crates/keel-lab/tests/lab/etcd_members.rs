@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use keel_lab::Spec;
 use keel_lab::cluster::{EtcdDisk, node_name};
-use keel_lab::system::{Daemon, command, wait};
+use keel_lab::system::{command, wait};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -12,10 +12,10 @@ use crate::support::promises::{expect_promises_kept, expect_service, start_load}
 use crate::support::sockets::UdpFlow;
 use crate::support::{TestLab, spec};
 
-const SOON: &str = "etcd.remove_after_s=2";
-const SHORT_REST: &str = "nat.port_rest_s=1";
+pub const SOON: &str = "etcd.remove_after_s=2";
+pub const SHORT_REST: &str = "nat.port_rest_s=1";
 
-fn expect_members(lab: &TestLab, nodes: &[usize]) -> Result<()> {
+pub fn expect_members(lab: &TestLab, nodes: &[usize]) -> Result<()> {
     wait::until(&format!("etcd's members to be on the nodes {nodes:?}"), || {
         let members = lab.cluster().status()?.etcd_members;
         ensure!(
@@ -26,7 +26,7 @@ fn expect_members(lab: &TestLab, nodes: &[usize]) -> Result<()> {
     })
 }
 
-fn allow_five_members(lab: &TestLab) -> Result<()> {
+pub fn allow_five_members(lab: &TestLab) -> Result<()> {
     let cluster = lab.cluster();
     for node in 0..cluster.nodes() {
         std::fs::rename(
@@ -38,12 +38,7 @@ fn allow_five_members(lab: &TestLab) -> Result<()> {
     (0..cluster.nodes()).try_for_each(|node| cluster.start_etcd(node))
 }
 
-fn expect_any_guard_to_say(lab: &TestLab, words: &str) -> Result<()> {
-    let says = |&node: &usize| lab.cluster().etcd_daemon(node).is_some_and(|it| it.log().contains(words));
-    wait::until(words, || (0..lab.cluster().nodes()).find(says).context("no guard has said so")).map(drop)
-}
-
-fn apply_another_policy(lab: &TestLab) -> Result<()> {
+pub fn apply_another_policy(lab: &TestLab) -> Result<()> {
     let file = lab.changed_config(0, &["timeouts.udp_s=407"], "new.toml")?;
     wait::until("the policy to be applied", || lab.keel(&["apply", "--yes", &file.display().to_string()]))
         .map(drop)
@@ -230,109 +225,6 @@ fn after_a_removal_a_member_keeps_its_own_disk_and_an_empty_one_gets_a_new_id() 
     cluster.wait_for_etcd_members()?;
     expect_members(&lab, &[0, 1, 2])?;
     assert_ne!(id()?, at_first);
-    Ok(())
-}
-
-#[test]
-fn after_a_blackout_from_which_a_member_does_not_return_a_new_etcd_has_the_last_write() -> Result<()> {
-    let lab = TestLab::of(&Spec { fencing: true, ..spec(4, &[SHORT_REST, SOON])? })?;
-    let cluster = lab.cluster();
-    apply_another_policy(&lab)?;
-    lab.wait_until_settled()?;
-    let identity = wait::until("a read", || cluster.get_from_etcd("identity"))?;
-    wait::until("a write", || cluster.put_in_etcd("latest", b"kept"))?;
-    cluster.black_out()?;
-    [0, 1, 3].into_iter().try_for_each(|node| cluster.restart(node))?;
-    cluster.wait_until_protected_without(2)?;
-    let read = |key| wait::until("a read", || cluster.get_from_etcd(key));
-    assert_eq!(read("latest")?.trim(), "kept");
-    assert!(read("policy")?.contains("407") && read("identity")? != identity);
-    let flows = open_flows(&lab)?;
-
-    cluster.restart(2)?;
-    lab.wait_until_settled()?;
-    flows.iter().try_for_each(UdpFlow::expect_alive)
-}
-
-/// The founder is stopped between the others' word and the change of its disk, as far as they can tell, and the late server is back.
-#[test]
-fn the_old_etcd_never_runs_once_a_log_was_left_to_a_new_one() -> Result<()> {
-    let lab = TestLab::of(&Spec { fencing: true, ..spec(4, &[SHORT_REST, SOON])? })?;
-    let cluster = lab.cluster();
-    let identity = || wait::until("a read", || cluster.get_from_etcd("identity"));
-    let old = identity()?;
-    cluster.black_out()?;
-    [0, 1].into_iter().try_for_each(|node| cluster.copy_etcd_disk(node))?;
-    for node in [0, 1, 3] {
-        cluster.restart(node)?;
-        Daemon::signal_all(&[cluster.node_daemon(node)], Signal::SIGKILL)?;
-    }
-    assert_ne!(identity()?, old);
-    let has_founded =
-        |&node: &usize| cluster.etcd_daemon(node).is_some_and(|it| it.log().contains("has founded"));
-    let founder = (0..2).find(has_founded).context("no guard has founded it")?;
-    expect_guard_to_say(&lab, 1 - founder, "leaves this member's log to")?;
-
-    cluster.black_out()?;
-    [0, 1].into_iter().try_for_each(|node| cluster.swap_etcd_disk(node, EtcdDisk::Copy))?;
-    cluster.swap_etcd_disk(3, EtcdDisk::Empty)?;
-    std::fs::write(cluster.etcd_data_dir(1 - founder).join("member/heir"), format!("192.0.2.1{founder}"))?;
-    (0..4).try_for_each(|node| cluster.restart(node))?;
-    assert_ne!(identity()?, old);
-    expect_members(&lab, &[0, 1, 2])?;
-    lab.wait_until_settled().map(drop)
-}
-
-#[test]
-fn a_new_etcd_is_founded_with_one_of_five_servers_off_and_not_with_two() -> Result<()> {
-    let lab = TestLab::exactly(&Spec { fencing: true, ..spec(5, &[SHORT_REST, SOON])? })?;
-    let cluster = lab.cluster();
-    cluster.black_out()?;
-    [0, 1, 4].into_iter().try_for_each(|node| cluster.restart(node))?;
-    expect_any_guard_to_say(&lab, "may have another etcd")?;
-    cluster.restart(3)?;
-    expect_any_guard_to_say(&lab, "has founded")?;
-    cluster.wait_until_protected_without(2).map(drop)
-}
-
-#[test]
-fn four_of_five_voters_found_a_new_etcd_which_the_fifth_joins_and_three_found_none() -> Result<()> {
-    let lab = TestLab::exactly(&Spec { fencing: true, ..spec(5, &[SHORT_REST, SOON])? })?;
-    let cluster = lab.cluster();
-    allow_five_members(&lab)?;
-    expect_members(&lab, &[0, 1, 2, 3, 4])?;
-    lab.wait_until_settled()?;
-    cluster.black_out()?;
-    (0..3).try_for_each(|node| cluster.restart(node))?;
-    expect_any_guard_to_say(&lab, "may have another etcd")?;
-    cluster.restart(3)?;
-    expect_any_guard_to_say(&lab, "has founded")?;
-    cluster.restart(4)?;
-    expect_members(&lab, &[0, 1, 2, 3, 4])?;
-    lab.wait_until_settled().map(drop)
-}
-
-/// Only the member that stays off has the new policy: one of the others was down, and one comes back with an old disk.
-#[test]
-fn no_new_etcd_is_founded_while_a_node_may_run_or_the_policy_may_have_been_replaced() -> Result<()> {
-    let lab = TestLab::of(&Spec { fencing: true, ..spec(4, &[SHORT_REST])? })?;
-    let cluster = lab.cluster();
-    cluster.kill_etcd(1)?;
-    wait::until("a write", || cluster.put_in_etcd("later", b""))?;
-    cluster.copy_etcd_disk(0)?;
-    apply_another_policy(&lab)?;
-    cluster.kill_together(&[0, 1, 2])?;
-    cluster.swap_etcd_disk(0, EtcdDisk::Copy)?;
-    [0, 1].into_iter().try_for_each(|node| cluster.restart(node))?;
-    expect_guard_to_say(&lab, 0, "n3 is not known to have restarted")?;
-    cluster.cut(3)?;
-    expect_guard_to_say(&lab, 0, "n3 has power, and does not answer")?;
-    cluster.restart(3)?;
-    expect_guard_to_say(&lab, 0, "the policy may have been replaced")?;
-
-    cluster.restart(2)?;
-    lab.wait_until_settled()?;
-    assert!(wait::until("a read", || cluster.get_from_etcd("policy"))?.contains("407"));
     Ok(())
 }
 

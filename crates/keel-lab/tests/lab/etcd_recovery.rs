@@ -10,6 +10,7 @@ use nix::sys::signal::Signal;
 
 use crate::deploy_guide::page::{RECOVERY, block_with};
 use crate::etcd_forks::open_flows;
+use crate::etcd_resumed::resume_as_status_says;
 use crate::support::sockets::UdpFlow;
 use crate::support::{TestLab, spec};
 
@@ -29,7 +30,7 @@ fn restore_as_the_page_says(cluster: &Cluster) -> Result<()> {
 }
 
 #[test]
-fn a_restore_loses_no_flow_and_a_later_blackout_needs_no_operator() -> Result<()> {
+fn a_restore_loses_no_flow_and_a_later_blackout_takes_one_command() -> Result<()> {
     let lab = TestLab::of(&Spec { fencing: true, ..spec(4, &[SHORT_REST])? })?;
     let (cluster, flows) = (lab.cluster(), open_flows(&lab)?);
     cluster.snapshot_etcd()?;
@@ -44,6 +45,7 @@ fn a_restore_loses_no_flow_and_a_later_blackout_needs_no_operator() -> Result<()
 
     cluster.black_out()?;
     [0, 1, 3].into_iter().try_for_each(|node| cluster.restart(node))?;
+    resume_as_status_says(&lab, "--off n2")?;
     cluster.wait_until_protected_without(2).map(drop)
 }
 

@@ -29,23 +29,9 @@ pub enum Flaw {
     StartsBesideALeader,
     /// It starts although a majority runs.
     JoinsAMajority,
-    /// It founds a new etcd once it has found its log the latest, and waits for no other to be left to it.
-    FoundsUnasked,
-    /// It starts although another server has left its log to an heir.
-    IgnoresOthersHeirs,
-    /// It gives up a founding that was cut short, if a member has come back with a later log.
-    YieldsToALaterLog,
-    /// It founds with a bare majority, however many servers are off.
-    IgnoresTheAbsent,
-    /// It does so although a server has the disk of another etcd.
-    IgnoresStrangers,
-    /// It does so although another server claims.
-    IgnoresRivalClaims,
-    /// Its disk is from before the other servers had nodes, so it does not miss them.
-    KnowsOnlyTheFounders,
 }
 
-pub fn address(place: Place) -> Ipv4Addr {
+fn address(place: Place) -> Ipv4Addr {
     Ipv4Addr::from_bits(place as u32)
 }
 
@@ -66,7 +52,7 @@ fn roster(etcd: &Etcd, log: &[Entry]) -> Roster {
     Roster { seats: (0..SERVERS).filter_map(seat).collect(), removals }
 }
 
-pub fn disk(etcd: &Etcd, place: Place) -> Disk {
+fn disk(etcd: &Etcd, place: Place) -> Disk {
     let server @ Server { log, .. } = &etcd.servers[place];
     let (term, index) = server.position();
     Disk {
@@ -147,9 +133,7 @@ pub fn joined(etcd: &Etcd, me: Place, leader: Place, flaw: Option<Flaw>) -> Opti
     let current = (does_without && is_current).then(|| roster(etcd, &own.log))?;
     match (way_back(current.seat(address(me))?, &disk(etcd, me), &current), flaw) {
         (Return::Empty, _) | (_, Some(Flaw::RejoinsUnderItsOldId)) => emptied(etcd, me, leader, flaw),
-        (Return::WithDisk, _) => {
-            Some(Server { runs: true, ..etcd.servers[me].clone() }).filter(|it| it.heir.is_none())
-        }
+        (Return::WithDisk, _) => Some(Server { runs: true, ..etcd.servers[me].clone() }),
         // The leader may remove it, and add it again, at any time.
         (Return::InNewSeat, _) => None,
     }

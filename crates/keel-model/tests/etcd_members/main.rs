@@ -3,20 +3,16 @@
 
 mod guard;
 mod raft;
-mod succession;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::guard::{Flaw, completed, joined, may_resume};
 use self::raft::{Change, Etcd, List, Place, SERVERS, Server};
-use self::succession::{Move, Succession};
 
 const ONE_HISTORY: &str = "etcd has one history";
 const COMES_BACK: &str = "between changes, with every server on and its own disk, etcd comes back";
 const REMOVED_RETURN: &str = "two removed members are down, each with the other on its list";
 const TWO_CARRY_ON: &str = "one of two voters may resume beside the other";
-const LATE_START: &str = "a member of the old etcd runs after a new one was founded";
-const FOUNDED_AGAIN: &str = "a new etcd that can never start again is replaced in its turn";
 
 #[derive(Clone, Copy)]
 struct Search {
@@ -24,10 +20,6 @@ struct Search {
     /// The most in any log, and the highest term. Servers stop, start and are cut off without limit.
     entries: usize,
     terms: u8,
-    /// Whether a guard may found a new etcd.
-    refounds: bool,
-    /// Whether other servers may join that.
-    grows: bool,
     flaw: Option<Flaw>,
 }
 
@@ -35,7 +27,6 @@ struct Search {
 struct State {
     etcd: Etcd,
     old_disk: OldDisk,
-    succession: Succession,
 }
 
 /// One disk goes back, once.
@@ -72,7 +63,6 @@ enum Step {
         place: Place,
         guide: Place,
     },
-    Succeed(Place, Move),
 }
 
 impl Model for Search {
@@ -80,23 +70,15 @@ impl Model for Search {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State {
-            etcd: Etcd::new(self.founders),
-            old_disk: OldDisk::NotCopied,
-            succession: Succession::default(),
-        }]
+        vec![State { etcd: Etcd::new(self.founders), old_disk: OldDisk::NotCopied }]
     }
 
-    fn actions(&self, State { etcd, succession, .. }: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, State { etcd, .. }: &State, steps: &mut Vec<Step>) {
         for (place, server) in etcd.servers.iter().enumerate() {
             let others = || (0..SERVERS).filter(move |&other| other != place);
             if !server.runs {
                 steps.extend(may_resume(etcd, place, self.flaw).then_some(Step::Resume(place)));
                 steps.push(Step::GoBack(place));
-                if self.refounds {
-                    let moves = succession.moves(etcd, place, self.grows).into_iter();
-                    steps.extend(moves.map(|it| Step::Succeed(place, it)));
-                }
                 continue;
             }
             steps.extend([Step::Stop(place), Step::CopyDisk(place)]);
@@ -125,15 +107,6 @@ impl Model for Search {
         let mut state = state.clone();
         let etcd = &mut state.etcd;
         match step {
-            Step::Resume(place) | Step::Complete { place, .. }
-                if state.succession.holds_back(etcd, place, self.flaw) =>
-            {
-                return None;
-            }
-            Step::Join { place, leader } if state.succession.rules_out_election(etcd, place, leader) => {
-                return None;
-            }
-            Step::Succeed(place, step) => state.succession.make(etcd, place, step, self.flaw)?,
             Step::Elect { candidate, voters } => etcd.elect(candidate, voters)?,
             Step::Propose(leader, change) => etcd.propose(leader, change)?,
             Step::Replicate { leader, to } => etcd.replicate(leader, to)?,
@@ -145,7 +118,6 @@ impl Model for Search {
             }
             Step::CopyDisk(_) => return None,
             Step::GoBack(place) => {
-                state.succession.note_old_disk(etcd, place);
                 etcd.servers[place] = match std::mem::replace(&mut state.old_disk, OldDisk::WentBack) {
                     OldDisk::NotCopied => Server::default(),
                     OldDisk::Copied(of, copy) if of == place => copy,
@@ -163,21 +135,12 @@ impl Model for Search {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(ONE_HISTORY, |_, State { etcd, succession, .. }| {
-                !etcd.has_forked && !succession.has_old_etcd_gone_on(etcd)
-            }),
-            Property::<Self>::sometimes(LATE_START, |_, State { etcd, succession, .. }| {
-                succession.founded.is_some() && etcd.servers.iter().any(|it| it.runs)
-            }),
-            Property::<Self>::sometimes(FOUNDED_AGAIN, |_, state| state.succession.foundings > 1),
+            Property::<Self>::always(ONE_HISTORY, |_, state| !state.etcd.has_forked),
             Property::<Self>::always(COMES_BACK, |search, state| {
                 state.old_disk != OldDisk::NotCopied
-                    || search.flaw.is_some_and(|flaw| flaw != Flaw::YieldsToALaterLog)
+                    || search.flaw.is_some()
                     || state.etcd.is_changing()
-                    || match Succession::has_begun(&state.etcd) {
-                        true => state.succession.clone().ends(state.etcd.clone(), search.flaw),
-                        false => comes_back(state.etcd.clone()),
-                    }
+                    || comes_back(state.etcd.clone())
             }),
             Property::<Self>::sometimes(REMOVED_RETURN, |_, State { etcd, .. }| {
                 let current = List::after(etcd.founders, &etcd.committed);
@@ -221,15 +184,7 @@ fn comes_back(mut etcd: Etcd) -> bool {
 
 impl Search {
     fn new(founders: usize, entries: usize, terms: u8) -> Self {
-        Self { founders, entries, terms, refounds: false, grows: false, flaw: None }
-    }
-
-    fn refounding(self) -> Self {
-        Self { refounds: true, ..self }
-    }
-
-    fn growing(self) -> Self {
-        Self { grows: true, ..self.refounding() }
+        Self { founders, entries, terms, flaw: None }
     }
 
     fn forks_with(self, flaw: Flaw) {
@@ -286,50 +241,10 @@ fn an_empty_disk_in_an_old_seat_would_elect_a_member_that_was_removed() {
     }
 }
 
+/// In one history server 2 has missed a write, and both of the others forget it. In the other, all three only lose power. The
+/// disks are the same, so whatever starts etcd after a blackout starts it in the first too.
 #[test]
-fn neither_the_old_etcd_nor_a_second_new_one_goes_on_beside_a_new_one() {
-    Search::new(3, 2, 2).growing().holds(&[LATE_START, FOUNDED_AGAIN]);
-}
-
-#[test]
-fn a_bare_majority_would_found_a_second_etcd_after_a_disk_has_gone_back() {
-    for flaw in [Flaw::IgnoresTheAbsent, Flaw::IgnoresStrangers, Flaw::IgnoresRivalClaims] {
-        Search::new(3, 1, 1).growing().forks_with(flaw);
-    }
-}
-
-/// The old etcd moves to the servers 0 and 3. Both are off when 1 comes back with an old disk, beside 2, which was removed.
-fn is_founded_behind_the_old_etcd(flaw: Option<Flaw>) -> bool {
-    use Step::*;
-    let to = |to| Replicate { leader: 0, to };
-    let remove = [CopyDisk(1), Stop(2), Propose(0, Change::Remove(2)), to(1)];
-    let add = [Propose(0, Change::AddLearner(3)), to(1), Join { place: 3, leader: 0 }, to(3)];
-    let move_on =
-        [Propose(0, Change::Promote(3)), to(1), to(3), Stop(1), Propose(0, Change::Remove(1)), to(3)];
-    let claim =
-        [Stop(0), Stop(3), GoBack(1), Succeed(1, Move::Claim(0b0110)), Succeed(2, Move::LeaveLogTo(1))];
-    let search = Search { flaw, ..Search::new(3, 5, 2).refounding() };
-    let take = |state, step| search.next_state(&state, step);
-    let mut steps = [&remove[..], &add, &move_on, &claim].concat().into_iter();
-    take(steps.try_fold(search.init_states().remove(0), take).unwrap(), Succeed(1, Move::Clear(0b0110)))
-        .is_some()
-}
-
-#[test]
-fn no_etcd_is_founded_while_the_old_one_may_have_moved_to_servers_that_are_off() {
-    assert_eq!([None, Some(Flaw::IgnoresTheAbsent)].map(is_founded_behind_the_old_etcd), [false, true]);
-}
-
-#[test]
-#[should_panic = "the old etcd can return"]
-fn open_bug_no_etcd_is_founded_by_servers_that_never_heard_of_a_member() {
-    assert!(!is_founded_behind_the_old_etcd(Some(Flaw::KnowsOnlyTheFounders)), "the old etcd can return");
-}
-
-/// Server 2 has missed a write, and then both of the others forget it. No guard founds anything.
-#[test]
-#[should_panic = "two histories"]
-fn open_bug_two_disks_that_go_back_together_keep_one_history() {
+fn two_disks_that_go_back_together_look_like_a_loss_of_power() {
     use Step::*;
     let search = Search::new(3, 2, 2);
     let take = |state, steps: &[Step]| {
@@ -341,36 +256,12 @@ fn open_bug_two_disks_that_go_back_together_keep_one_history() {
     };
     let (elect, to) = (Elect { candidate: 0, voters: 0b011 }, |to| Replicate { leader: 0, to });
     let level = search.init_states().remove(0);
-    let copies = take(level.clone(), &[Stop(0), Stop(1), Stop(2)]).unwrap().etcd.servers;
-    let mut later = take(level, &[Stop(2), Propose(0, Change::AddLearner(3)), to(1)]).unwrap();
-    later.etcd.servers = copies;
-    let resumed = take(later, &[Resume(0), Resume(1), elect, to(1)]);
-    assert!(resumed.is_none_or(|state| !state.etcd.has_forked), "two histories");
-}
-
-#[test]
-fn a_founding_that_was_cut_short_must_end_beside_a_later_log() {
-    let search = Search { flaw: Some(Flaw::YieldsToALaterLog), ..Search::new(3, 2, 2).refounding() };
-    assert!(search.run()(COMES_BACK).is_some());
-}
-
-/// With four voters, logs can be left to several heirs, of which none has a majority.
-#[test]
-fn rival_foundings_end_in_one() {
-    Search::new(4, 1, 1).growing().holds(&[]);
-}
-
-#[test]
-fn a_new_etcd_needs_most_logs_to_be_left_to_it_and_others_to_heed_that() {
-    for flaw in [Flaw::FoundsUnasked, Flaw::IgnoresOthersHeirs] {
-        Search::new(3, 2, 2).refounding().forks_with(flaw);
-    }
-}
-
-#[test]
-#[ignore = "takes minutes; see `make model`"]
-fn no_old_etcd_goes_on_beside_a_new_one_while_members_change() {
-    Search::new(2, 4, 2).refounding().holds(&[LATE_START]);
+    let blackout = take(level.clone(), &[Stop(0), Stop(1), Stop(2)]).unwrap();
+    let mut gone_back = take(level, &[Stop(2), Propose(0, Change::AddLearner(3)), to(1)]).unwrap();
+    gone_back.etcd.servers[..2].clone_from_slice(&blackout.etcd.servers[..2]);
+    assert_eq!(gone_back.etcd.servers, blackout.etcd.servers);
+    let forks = |state| take(state, &[Resume(0), Resume(1), elect, to(1)]).unwrap().etcd.has_forked;
+    assert_eq!([blackout, gone_back].map(forks), [false, true]);
 }
 
 #[test]

@@ -75,12 +75,6 @@ pub struct Server {
     pub applied: usize,
     /// The guard's note of the roster's version when it last emptied the disk.
     pub emptied_at: u8,
-    /// The server to which its log is left, for a new etcd. Its own is a claim, which is not on the disk.
-    pub heir: Option<Place>,
-    /// Its claim has passed the last check, and it has only to replace its disk.
-    pub is_cleared: bool,
-    /// Its disk is that of the new etcd with this number. The rest is then only what others may remember of it.
-    pub new_etcd: Option<u8>,
 }
 
 impl Server {

@@ -1,10 +1,12 @@
 //! `keel status`.
 
 use std::io::{self, Write};
+use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 
+use super::resume_etcd;
 use crate::admin::{Client, ClusterStatus, Detail, EtcdRole, NodeSummary, Summary};
 use crate::config::Config;
 use crate::output::{self, table};
@@ -37,9 +39,9 @@ pub struct Status {
 }
 
 impl Status {
-    /// Runs the command.
-    pub fn run(&self, config: &Config) -> Result<ExitCode> {
-        let status = block_on(async { Ok(Client::find(config).await?.status().await) })?;
+    /// Runs the command, with the configuration that is at `path`.
+    pub fn run(&self, config: &Config, path: &Path) -> Result<ExitCode> {
+        let status = block_on(ask(config, path))?;
         // Whoever reads the document finds the outage in it, and may take a failure to mean that there is none to read.
         let is_outage = !self.json && !status.awaits_first_router();
         let fails = status.stalls.shards_stalled > 0 && (self.check || is_outage);
@@ -117,6 +119,22 @@ impl Status {
         }
         Ok(())
     }
+}
+
+/// After a blackout no node answers until etcd does, so its guards are asked meanwhile what they wait for.
+async fn ask(config: &Config, path: &Path) -> Result<ClusterStatus> {
+    let advice = tokio::spawn(resume_etcd::advice(path.to_owned()));
+    let mut status = match Client::find(config).await {
+        Ok(client) => client.status().await,
+        Err(error) => return Err(advice.await?.map_or(error, Error::msg)),
+    };
+    if !status.summary.reaches_etcd
+        && let Some(advice) = advice.await?
+    {
+        status.summary.warnings.push(advice.clone());
+        status.summary.warnings_in_full.push(advice);
+    }
+    Ok(status)
 }
 
 fn etcd_members(summary: &Summary) -> String {
@@ -285,6 +303,7 @@ mod tests {
             etcd_members: [("n0", EtcdRole::Voter), ("n3", EtcdRole::Learner), ("n40", EtcdRole::Out)]
                 .map(|(name, role)| (name.to_owned(), role))
                 .into(),
+            reaches_etcd: true,
             upgrade: None,
             nodes: (0..48).map(node).collect(),
             map: vec![ShardSummary { kept: vec!["n40".to_owned()], ..ShardSummary::default() }; 24],

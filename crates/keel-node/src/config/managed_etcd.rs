@@ -54,12 +54,8 @@ impl EtcdPort {
     }
 
     pub fn url(self, server: Ipv4Addr, cluster: &Cluster) -> String {
-        url(self.on(server, cluster), cluster)
+        format!("{}://{}", cluster.etcd[0].split(':').next().unwrap_or_default(), self.on(server, cluster))
     }
-}
-
-fn url(address: SocketAddrV4, cluster: &Cluster) -> String {
-    format!("{}://{address}", cluster.etcd[0].split(':').next().unwrap_or_default())
 }
 
 impl ManagedEtcd {
@@ -156,10 +152,6 @@ impl EtcdHost {
 
     pub fn url(&self, port: EtcdPort, server: Ipv4Addr) -> String {
         port.url(server, &self.cluster)
-    }
-
-    pub fn url_at(&self, address: SocketAddrV4) -> String {
-        url(address, &self.cluster)
     }
 
     /// The servers of `cluster.etcd`, in order.

@@ -1,7 +1,7 @@
 //! What the guard does to a member's data directory, in which etcd keeps everything under `member`.
 
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::{fs, io};
 
@@ -104,39 +104,16 @@ pub(super) fn refound(member: &Member, token: &str) -> Result<()> {
     if snapshot(&member.data_dir)? == 0 {
         return put_aside(&member.data_dir);
     }
-    replace(&member.data_dir, &restore(member, &member.data_dir.join(CONTENTS), token)?)
-}
-
-/// Makes a disk with these `contents` beside the member's own, and returns where.
-pub(super) fn restore(member: &Member, contents: &Path, token: &str) -> Result<PathBuf> {
-    let restoring = member.data_dir.join(RESTORING);
+    let (data_dir, restoring) = (&member.data_dir, member.data_dir.join(RESTORING));
     remove(&restoring)?;
     snapshot_tool(|tool| {
-        tool.args(["restore", "--skip-hash-check"]).arg(contents);
+        tool.args(["restore", "--skip-hash-check"]).arg(data_dir.join(CONTENTS));
         tool.arg("--data-dir").arg(&restoring).arg(format!("--initial-cluster-token={token}"));
         tool.args(member.identity())
     })?;
-    Ok(restoring)
-}
-
-/// Puts the member's disk aside, and the one that was `restored` in its place.
-pub(super) fn replace(data_dir: &Path, restored: &Path) -> Result<()> {
     put_aside(data_dir)?;
-    fs::rename(restored.join("member"), data_dir.join("member"))?;
-    Ok(remove(restored)?)
-}
-
-/// Makes `to` another data directory with the same log and contents.
-pub(super) fn copy(data_dir: &Path, to: &Path) -> io::Result<()> {
-    remove(to)?;
-    for folder in [LOG, "member/snap"] {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(to.join(folder))?;
-        for file in fs::read_dir(data_dir.join(folder))? {
-            let file = file?;
-            fs::copy(file.path(), to.join(folder).join(file.file_name()))?;
-        }
-    }
-    Ok(())
+    fs::rename(restoring.join("member"), data_dir.join("member"))?;
+    Ok(remove(&restoring)?)
 }
 
 /// Runs `etcdutl snapshot`, or with an older etcd `etcdctl snapshot`, and returns its output.

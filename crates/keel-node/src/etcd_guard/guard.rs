@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keel_etcd::{Etcd, Membership, Peer, Tls};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -172,7 +172,11 @@ impl Guard {
         let member = &self.member;
         wait.roll = roll_call::take(&member.peers, member.place, myself).await;
         wait.excuses.apply(&mut wait.roll);
-        let roll = &wait.roll.clone();
+        let mut roll = wait.roll.clone();
+        if let Some(changing) = &mut changing {
+            changing.heed_operator(member, &mut roll).await;
+        }
+        let roll = &roll;
         wait.me.send_modify(|me| me.founding_token = founding_token(roll).or(me.founding_token));
         let names = |wanted: Presence| {
             let peers = member.peers.iter().zip(roll).filter(|(_, presence)| **presence == wanted);
@@ -183,26 +187,22 @@ impl Guard {
             false if changing.as_ref().is_some_and(|it| it.is_serving()) => Decision::AskForElection,
             false => decide(roll, member.place),
         };
-        let reason = match decision {
+        match decision {
             Decision::AskForElection => match self.join(wait, changing.as_deref()).await {
                 // A member with the very disk with which it last ran is what Raft expects.
-                Err(_) if wait.is_vouched_for && myself.position.has_had_a_leader() => {
-                    return Ok(Start::Resume);
-                }
-                joined => {
-                    return joined.with_context(|| format!("it cannot join {}", names(Presence::Running)));
-                }
+                Err(_) if wait.is_vouched_for && myself.position.has_had_a_leader() => Ok(Start::Resume),
+                joined => joined.with_context(|| format!("it cannot join {}", names(Presence::Running))),
             },
             _ if let Some(fault) = &wait.disk_fault => bail!("{fault:#}"),
             Decision::Join | Decision::Resume
                 if let Some(changing) = changing.as_ref().filter(|_| !wait.is_vouched_for)
                     && let Err(objection) = changing.check_start(member, roll).await =>
             {
-                objection
+                Err(objection)
             }
-            Decision::Join => return Ok(Start::Complete { has_given_up }),
-            Decision::Resume => return wait.attempts.note_resume().map(|()| Start::Resume),
-            Decision::Found(token) => return Ok(Start::Found(token)),
+            Decision::Join => Ok(Start::Complete { has_given_up }),
+            Decision::Resume => wait.attempts.note_resume().map(|()| Start::Resume),
+            Decision::Found(token) => Ok(Start::Found(token)),
             Decision::HistoriesDiffer => {
                 let current = self.current_history(roll).await;
                 if myself.position.has_had_a_leader() && current.is_some_and(|id| id != etcd_id) {
@@ -217,22 +217,16 @@ impl Guard {
                 )
             }
             Decision::SnapshotsDiffer => bail!("restore the same snapshot on every member, or on none"),
-            Decision::WaitForAbsent => anyhow!(
+            Decision::WaitForAbsent => bail!(
                 "{} may be alone in knowing etcd's latest writes, and does not answer; start it, or see \"When the guard \
                  waits for you\" in docs/etcd-recovery.md",
                 names(Presence::Absent)
             ),
-            Decision::WaitForTurn => anyhow!("another member is to start first"),
+            Decision::WaitForTurn => bail!("another member is to start first"),
             Decision::TooManyDisksLost => bail!(
                 "too many members have lost their disks to know etcd's latest writes; see \"When the guard waits for \
                  you\" in docs/etcd-recovery.md"
             ),
-        };
-        let Some(changing) = changing else { return Err(reason) };
-        match changing.refound(member, roll, decision != Decision::WaitForTurn).await {
-            Ok(true) => Ok(Start::Resume),
-            Ok(false) => Err(reason),
-            Err(obstacle) => bail!("{reason}. No new etcd is founded from this disk, since {obstacle}"),
         }
     }
 

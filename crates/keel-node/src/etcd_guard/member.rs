@@ -71,11 +71,6 @@ impl Member {
         ]
     }
 
-    /// The same member, with no peers.
-    pub fn alone(&self) -> Self {
-        Self { peers: vec![self.peers[self.place].clone()], place: 0, ..self.clone() }
-    }
-
     /// If its disk is empty, it then takes its old place among `peers`.
     pub fn join(&self, peers: &[Peer]) -> Ending {
         [("initial-cluster-state", "existing".to_owned()), ("initial-cluster", self.list(peers))]
@@ -100,15 +95,10 @@ impl Member {
         pairs.collect::<Vec<_>>().join(",")
     }
 
-    pub fn command(&self) -> Command {
-        let mut etcd = Command::new(&self.command[0]);
-        etcd.args(&self.command[1..]);
-        etcd
-    }
-
     /// Becomes etcd.
     pub fn exec(&self, settings: Ending) -> Result<()> {
-        let mut etcd = self.command();
+        let mut etcd = Command::new(&self.command[0]);
+        etcd.args(&self.command[1..]);
         // Nodes can read etcd's command line, but not its environment.
         let timeout = std::env::var(variable(ELECTION_TIMEOUT)).ok().filter(|it| !it.is_empty());
         // Of two flags etcd takes the later, but it refuses a flag beside its variable.

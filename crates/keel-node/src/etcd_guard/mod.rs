@@ -30,7 +30,7 @@ use anyhow::Result;
 use keel_etcd::Membership;
 
 use self::guard::{Guard, start_logging};
-pub(crate) use self::managed::is_attended;
+pub(crate) use self::managed::{Survey, Word, is_attended};
 use self::member::Member;
 pub(crate) use self::member::{election_timeout_ms, is_guarded};
 pub use self::run_etcd::RunEtcd;

@@ -3,15 +3,15 @@
 //! A file is a series of frames: a length, a protobuf record, and padding. A record has a type, a running CRC-32C and data.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 pub(super) use keel_roster::Position;
 use prost::Message;
 
 use super::records::{
-    CONF_CHANGE, CRC, ConfChange, ENTRY, Entry, HardState, METADATA, Metadata, REMOVE, Record, SNAPSHOT,
-    STATE, SnapshotMark,
+    CONF_CHANGE, CRC, ConfChange, ENTRY, Entry, HardState, METADATA, Metadata, Record, SNAPSHOT, STATE,
+    SnapshotMark,
 };
 
 #[derive(Default)]
@@ -91,21 +91,6 @@ impl Log {
         }
         Ok(())
     }
-
-    /// For a copy of a log: adds entries that remove these members, and marks the whole as committed.
-    pub fn commit_without(&self, members: impl Iterator<Item = u64>) -> io::Result<()> {
-        let (Position { term, mut index }, mut records) = (self.last, Vec::new());
-        for member in members {
-            index += 1;
-            let data = ConfChange { kind: REMOVE, member, context: Vec::new() }.encode_to_vec();
-            records.push((ENTRY, Entry { kind: CONF_CHANGE, term, index, data }.encode_to_vec()));
-        }
-        records
-            .push((STATE, HardState { term: term.max(self.state.term), committed: index }.encode_to_vec()));
-        let mut file = File::options().append(true).open(&self.file)?;
-        file.set_len(self.offset)?;
-        file.write_all(&frames(self.crc, records))
-    }
 }
 
 /// With the length of its frame.
@@ -118,20 +103,6 @@ fn next_record(file: &mut impl Read) -> io::Result<Option<(Record, u64)>> {
         return Ok(None);
     }
     Ok(Record::decode(&frame[8..][..length as usize]).ok().map(|record| (record, frame.len() as u64)))
-}
-
-/// These types and data, after a record that had this `crc`.
-fn frames(mut crc: u32, records: impl IntoIterator<Item = (u64, Vec<u8>)>) -> Vec<u8> {
-    let mut frames = Vec::new();
-    for (kind, data) in records {
-        crc = crc32c(crc, &data);
-        let record = Record { kind, crc, data }.encode_to_vec();
-        let padding = record.len().next_multiple_of(8) - record.len();
-        let mark = if padding == 0 { 0 } else { 0x80 | padding as u64 };
-        frames.extend((mark << 56 | record.len() as u64).to_le_bytes());
-        frames.extend(record.into_iter().chain(std::iter::repeat_n(0, padding)));
-    }
-    frames
 }
 
 fn crc32c(so_far: u32, bytes: &[u8]) -> u32 {

@@ -98,6 +98,9 @@ pub struct Summary {
     pub notes: BTreeSet<String>,
     /// etcd's members, by name. There are none while no node reaches it.
     pub etcd_members: BTreeMap<String, EtcdRole>,
+    /// Whether any node does.
+    #[serde(skip)]
+    pub reaches_etcd: bool,
     /// The nodes' releases and the cluster's format, if any node answered.
     pub upgrade: Option<UpgradeSummary>,
     /// The nodes, by name.
@@ -217,6 +220,7 @@ impl Summary {
             warnings_in_full: all.warnings(Detail::Full),
             notes: answers.iter().flat_map(|answer| answer.notes.clone()).collect(),
             etcd_members: etcd_members.into_iter().collect(),
+            reaches_etcd: answers.iter().any(|answer| answer.view.reaches_etcd),
             upgrade: UpgradeSummary::of(members, answers),
             nodes,
             map,

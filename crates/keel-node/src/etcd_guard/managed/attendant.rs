@@ -21,6 +21,7 @@ use tracing::{info, warn};
 
 use super::super::disk::LOG;
 use super::super::wal::Log;
+use super::own_disk::Progress;
 use super::report::{self, Activity, Report};
 use super::{mended_paths, own_disk};
 use crate::config::{EtcdHost, EtcdPort};
@@ -80,6 +81,7 @@ struct Memory {
     /// Likewise, the server of each learner that has yet to get a vote, and when it was last listed.
     learners: BTreeMap<u64, (Ipv4Addr, Instant)>,
     refusal: String,
+    progress: Option<Progress>,
 }
 
 impl Attendant {
@@ -95,17 +97,29 @@ impl Attendant {
             status.or((!has_served).then(RaftStatus::default))?;
         seen.log.catch_up(&data_dir.join(LOG)).ok()?;
         let disk = own_disk::describe(data_dir, &seen.log, committed).ok()?;
-        Some(Report {
+        let report = Report {
             etcd_id: seen.log.etcd_id,
+            most_revision: own_disk::most_revision(data_dir, disk.position),
             disk,
             activity: Activity::Runs { has_leader, leads },
-            heir: None,
-            heeds_heirs: true,
-        })
+            ..Report::waiting(false)
+        };
+        Some(report.with_notes(&self.host))
     }
 
-    /// A member that was let start just as a new etcd took the place of its own would wait for a leader for ever. Ended, it
-    /// comes back as a guard.
+    /// etcd reads its revision before its index, so only a later answer's is sure to be no lower.
+    async fn note_progress(&self, noted: &mut Option<Progress>) -> Option<()> {
+        let status = async || timeout(PATIENCE, self.etcd.status()).await.ok()?.ok();
+        let progress = Progress { index: status().await?.applied, revision: status().await?.revision };
+        if *noted != Some(progress) {
+            progress.write(&self.host.etcd.data_dir).ok()?;
+        }
+        *noted = Some(progress);
+        Some(())
+    }
+
+    /// A member that was let start just as a guard of format 15 founded a new etcd would wait for a leader for ever.
+    /// Ended, it comes back as a guard.
     async fn end_if_superseded(self: Arc<Self>, member: Pid) {
         loop {
             sleep(TIME_TO_ELECT).await;
@@ -135,6 +149,7 @@ impl Attendant {
             memory.out_since.clear();
             return None;
         };
+        self.note_progress(&mut memory.progress).await;
         let roster = &own.rosters()?.applied;
         let mut states = self.judge_members(&own, roster, memory).await;
         memory.learners.extend(roster.seats.iter().map(|seat| (seat.id, (seat.server, Instant::now()))));

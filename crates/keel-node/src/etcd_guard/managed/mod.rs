@@ -5,11 +5,13 @@ pub(super) mod attendant;
 mod mended_paths;
 mod own_disk;
 mod peers;
-mod refounding;
 mod report;
 mod rosters;
-mod scratch;
+mod standstill;
 pub(super) mod supervisor;
+mod word;
 
 pub(super) use self::peers::ChangingPeers;
 pub(crate) use self::report::is_attended;
+pub(crate) use self::standstill::Survey;
+pub(crate) use self::word::Word;

@@ -3,18 +3,20 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::Ipv4Addr;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use keel_roster::Disk;
+use keel_roster::{Disk, Position};
 use serde::{Deserialize, Serialize};
 
 use super::super::wal::Log;
 use super::rosters;
 
 const FILE: &str = "emptied.json";
-/// It lies beside the log, and so is put aside with it.
+// These lie beside the log, and so are put aside with it.
 const HEIR: &str = "member/heir";
+const PROGRESS: &str = "member/progress.json";
 
 /// What the guard knew of etcd when it last emptied the disk.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -41,7 +43,7 @@ impl Emptied {
     }
 }
 
-/// The server to which this disk's log has been left, for a new etcd.
+/// The server to which an earlier release has left this disk's log, for a new etcd.
 pub(super) fn heir(data_dir: &Path) -> Result<Option<Ipv4Addr>> {
     match fs::read_to_string(data_dir.join(HEIR)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -49,16 +51,27 @@ pub(super) fn heir(data_dir: &Path) -> Result<Option<Ipv4Addr>> {
     }
 }
 
-pub(super) fn leave_to(heir: Ipv4Addr, data_dir: &Path) -> Result<()> {
-    let path = data_dir.join(HEIR);
-    let write = || {
-        let draft = path.with_extension("new");
-        fs::write(&draft, format!("{heir}\n"))?;
-        File::open(&draft)?.sync_all()?;
-        fs::rename(draft, &path)?;
-        File::open(path.with_file_name(""))?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+/// Ties etcd's revisions, which nodes see, to its log, which is all that a guard can read.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Progress {
+    pub index: u64,
+    /// No lower than that which the entry at `index` left.
+    pub revision: i64,
+}
+
+impl Progress {
+    /// In place, and always as long, so that a loss of power leaves this or an earlier one. Either is true.
+    pub fn write(self, data_dir: &Path) -> std::io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(data_dir.join(PROGRESS))?;
+        file.write_all_at(format!("{:80}\n", serde_json::to_string(&self)?).as_bytes(), 0)
+    }
+}
+
+/// No entry raises the revision by more than one.
+pub(super) fn most_revision(data_dir: &Path, last: Position) -> Option<i64> {
+    let Progress { index, revision } =
+        serde_json::from_slice(&fs::read(data_dir.join(PROGRESS)).ok()?).ok()?;
+    revision.checked_add_unsigned(last.index.saturating_sub(index))
 }
 
 /// `committed` is what its member says, if that runs.

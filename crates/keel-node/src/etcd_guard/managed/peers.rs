@@ -1,11 +1,12 @@
 //! What a waiting guard has to do besides, when the members can change: find out who they are, and doubt its own list.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, TcpListener};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use keel_etcd::{Etcd, Membership, Peer, server_in};
-use keel_roster::{Answer, Disk, Objection, Return, Seat, heir_of, objections, way_back};
+use keel_roster::{Answer, Disk, Objection, Return, Seat, objections, way_back};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -13,10 +14,8 @@ use super::super::admission::{Presence, Waiting};
 use super::super::disk;
 use super::super::member::Member;
 use super::own_disk::{self, Emptied};
-use super::refounding::{Refounding, heed_claims};
 use super::report::{self, Activity, Report, Reports};
 use crate::config::{EtcdHost, EtcdPort};
-use crate::last_run;
 
 /// The last run's attendant holds the port for a moment after its member has ended.
 const BIND_PATIENCE: Duration = Duration::from_secs(2);
@@ -31,7 +30,8 @@ pub(in super::super) struct ChangingPeers {
     /// The running member whose roster this one goes by, for want of a log.
     guide: Option<Ipv4Addr>,
     is_serving: bool,
-    refounding: Refounding,
+    /// The servers that an operator's word, while it stands, says are off.
+    off: BTreeSet<Ipv4Addr>,
 }
 
 impl ChangingPeers {
@@ -48,15 +48,7 @@ impl ChangingPeers {
             }
         };
         listener.set_nonblocking(true)?;
-        let refounding = Refounding::new(&host);
-        let activity = Activity::Waits { can_join: false, wants_new_seat: false, node: None };
-        let own = watch::Sender::new(Report {
-            etcd_id: 0,
-            disk: Disk::default(),
-            activity,
-            heir: None,
-            heeds_heirs: true,
-        });
+        let own = watch::Sender::new(Report::waiting(false));
         Ok(Self {
             host,
             listener,
@@ -64,7 +56,7 @@ impl ChangingPeers {
             serving: watch::Sender::new(None),
             guide: None,
             is_serving: false,
-            refounding,
+            off: BTreeSet::new(),
         })
     }
 
@@ -74,27 +66,24 @@ impl ChangingPeers {
 
     /// Begins to answer the other servers, and to ask etcd. A disk whose members cannot be read is unfit.
     pub async fn begin(&self, me: &mut Waiting, takes_writes: bool) -> Result<()> {
-        let EtcdHost { node, cluster, etcd, tls, .. } = &self.host;
+        let EtcdHost { cluster, etcd, tls, .. } = &self.host;
         let described = disk::log(&etcd.data_dir).and_then(|log| own_disk::describe(&etcd.data_dir, &log, 0));
         let heir = own_disk::heir(&etcd.data_dir);
         me.is_unfit |= described.is_err() || heir.is_err();
         self.own.send_replace(Report {
             etcd_id: if me.etcd_id == 0 { Emptied::read(&etcd.data_dir).etcd_id } else { me.etcd_id },
             disk: described.unwrap_or_default(),
-            activity: Activity::Waits { can_join: takes_writes, wants_new_seat: false, node: None },
+            most_revision: own_disk::most_revision(&etcd.data_dir, me.position),
             heir: heir.unwrap_or_default(),
-            heeds_heirs: true,
+            ..Report::waiting(takes_writes)
         });
         self.disown_log_unless_usable(me);
 
-        let (own, note) = (self.own.subscribe(), node.last_run_file.clone());
+        let (own, host) = (self.own.subscribe(), self.host.clone());
         let listener = tokio::net::TcpListener::from_std(self.listener.try_clone()?)?;
         tokio::spawn(report::serve(listener, move || {
-            let mut report = own.borrow().clone();
-            if let Activity::Waits { node, .. } = &mut report.activity {
-                *node = last_run::ended(&note);
-            }
-            std::future::ready(Some(report))
+            let report = own.borrow().clone();
+            std::future::ready(Some(report.with_notes(&host)))
         }));
 
         let etcd = Etcd::new(&cluster.etcd, Membership::Managed, tls.as_ref(), &cluster.name).await?;
@@ -235,9 +224,10 @@ impl ChangingPeers {
         let listed =
             guide.as_ref().unwrap_or(&own).rosters().map(|rosters| rosters.servers()).unwrap_or_default();
         let reports = report::ask(&self.host, listed.iter().copied()).await;
-        if let Some(heir) = own.heir.filter(|_| own.etcd_id == etcd_id).or(heir_of(&reports.estates(etcd_id)))
+        if let Some(heir) =
+            reports.given.values().chain([&own]).filter(|it| it.etcd_id == etcd_id).find_map(|it| it.heir)
         {
-            bail!("{} is to found a new etcd in place of this one; {SEE}", self.host.name_of(heir));
+            bail!("{} was to found a new etcd in place of this one; {SEE}", self.host.name_of(heir));
         }
         let answer = |server: &Ipv4Addr| {
             let presence =
@@ -250,6 +240,7 @@ impl ChangingPeers {
                 (Some(_), _) | (None, Some(Presence::Waiting(_) | Presence::Excused)) => {
                     Answer::Waits(Disk::default())
                 }
+                (None, _) if self.off.contains(server) => Answer::Waits(Disk::default()),
                 (None, _) => Answer::Silent,
             }
         };
@@ -292,16 +283,24 @@ impl ChangingPeers {
         }
     }
 
-    /// After a blackout from which a member has not returned, puts a new etcd on this disk if that is safe, or lets another
-    /// guard put one on its own. `Ok(false)` means that this is not the case at hand, and an error says what speaks against it.
-    pub async fn refound(&mut self, member: &Member, roll: &[Presence], is_stuck: bool) -> Result<bool> {
-        let waiting = servers(member).zip(roll).filter(|(_, it)| matches!(it, Presence::Waiting(_)));
-        heed_claims(&self.host, &self.own, waiting.map(|(server, _)| server)).await?;
-        self.refounding.attempt(&self.host, member, &self.own, is_stuck).await
+    /// Excuses the absent that an operator has said are off, on this server or another member's, if that word is about this disk.
+    pub async fn heed_operator(&mut self, member: &Member, roll: &mut [Presence]) {
+        let (etcd_id, position) = (self.own.borrow().etcd_id, self.own.borrow().disk.position);
+        let present = servers(member).zip(&*roll).filter(|(_, it)| **it != Presence::Absent);
+        let reports =
+            report::ask(&self.host, present.map(|(server, _)| server).filter(|_| !self.is_serving)).await;
+        let mut words = reports.given.into_values().filter_map(|it| it.word);
+        let word = words.find(|word| word.covers(self.host.node.address, etcd_id, position));
+        self.off = word.map(|word| word.off).unwrap_or_default();
+        for (server, presence) in servers(member).zip(roll) {
+            if *presence == Presence::Absent && self.off.contains(&server) {
+                *presence = Presence::Excused;
+            }
+        }
     }
 }
 
-const SEE: &str = "see \"When the guard waits for you\" in docs/etcd-recovery.md";
+pub(super) const SEE: &str = "see \"When the guard waits for you\" in docs/etcd-recovery.md";
 const NEW_SEAT: &str =
     "its disk lacks a removal of another member, so it waits to be removed, and added again as a learner";
 

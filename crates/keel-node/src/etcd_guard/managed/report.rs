@@ -5,16 +5,17 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use keel_roster::{Disk, Estate, Estates, Rosters, Stranger};
-use keel_state::Since;
+use keel_roster::{Disk, Rosters};
+use keel_state::{Member, Since};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::word::Word;
 use crate::config::{EtcdHost, EtcdPort};
-use crate::last_run::EndedRun;
+use crate::last_run::{self, Seen};
 
 const LONGEST_REPORT: u64 = 16 << 10;
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -24,13 +25,27 @@ pub(super) struct Report {
     /// The cluster id on its disk, or 0.
     pub etcd_id: u64,
     pub disk: Disk,
-    /// See [`Estate::heir`].
-    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
+    /// The server to which a guard of format 15 has left this log, for a new etcd. If that is its own, this is only a claim.
+    #[serde(default)]
     pub heir: Option<Ipv4Addr>,
-    /// A guard of 0.2.0 does not: it leaves its log to nobody, and starts its member whatever the others have done with theirs.
-    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
+    /// Never set, so that a guard of format 15 founds no new etcd beside this one.
+    #[serde(default)]
     pub heeds_heirs: bool,
     pub activity: Activity,
+    /// The highest revision that its log can come to, if that is known.
+    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
+    pub most_revision: Option<i64>,
+    /// What the server's node last had from etcd.
+    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
+    pub seen: Option<Seen>,
+    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
+    pub word: Option<Word>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct EndedRun {
+    run: Member,
+    revision: i64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -40,7 +55,7 @@ pub(super) enum Activity {
         can_join: bool,
         /// It cannot come back until it has been removed.
         wants_new_seat: bool,
-        /// The last run of the server's node, if that is known to be over.
+        /// Only a guard of format 15 tells this, or asks for it.
         node: Option<EndedRun>,
     },
     Runs {
@@ -50,6 +65,29 @@ pub(super) enum Activity {
 }
 
 impl Report {
+    /// Of a guard with an empty disk.
+    pub fn waiting(can_join: bool) -> Self {
+        Self {
+            etcd_id: 0,
+            disk: Disk::default(),
+            heir: None,
+            heeds_heirs: false,
+            activity: Activity::Waits { can_join, wants_new_seat: false, node: None },
+            most_revision: None,
+            seen: None,
+            word: None,
+        }
+    }
+
+    /// Adds what the server's node and its operator have left in files.
+    pub fn with_notes(self, host: &EtcdHost) -> Self {
+        Self {
+            seen: last_run::seen(&host.node.last_run_file),
+            word: Word::standing(&host.etcd.data_dir),
+            ..self
+        }
+    }
+
     pub fn runs(&self) -> bool {
         matches!(self.activity, Activity::Runs { .. })
     }
@@ -60,11 +98,6 @@ impl Report {
 
     pub fn rosters(&self) -> Option<&Rosters> {
         self.disk.rosters.as_ref()
-    }
-
-    pub fn estate(&self) -> Option<Estate> {
-        (!self.runs() && self.rosters().is_some())
-            .then(|| Estate { disk: self.disk.clone(), heir: self.heir })
     }
 
     /// That of the roster which it goes by.
@@ -78,21 +111,6 @@ pub(super) struct Reports {
     pub given: BTreeMap<Ipv4Addr, Report>,
     /// The servers that are on, and on which `keel etcd` does not run.
     pub refused: Vec<Ipv4Addr>,
-}
-
-impl Reports {
-    /// Of the servers that wait with a log of this etcd.
-    pub fn estates(&self, etcd_id: u64) -> Estates {
-        let same = self.given.iter().filter(|(_, it)| it.etcd_id == etcd_id);
-        same.filter_map(|(&server, it)| Some((server, it.estate()?))).collect()
-    }
-
-    /// The servers that have a member's disk of any other etcd, or were emptied to join one.
-    pub fn strangers(&self, own_id: u64) -> BTreeMap<Ipv4Addr, Stranger> {
-        let is_member = |it: &Report| it.rosters().is_none_or(|rosters| rosters.logged.has(it.disk.member));
-        let others = self.given.iter().filter(|(_, it)| ![0, own_id].contains(&it.etcd_id) && is_member(it));
-        others.map(|(&server, &Report { etcd_id, heir, .. })| (server, Stranger { etcd_id, heir })).collect()
-    }
 }
 
 pub(super) async fn ask(host: &EtcdHost, servers: impl IntoIterator<Item = Ipv4Addr>) -> Reports {
