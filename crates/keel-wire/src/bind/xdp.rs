@@ -34,16 +34,16 @@ pub fn wait_for_last_run(settings: &Settings) {
 }
 
 /// An interface that the configuration names, for one side or both.
-pub(super) struct Trunk {
+struct Trunk {
     /// The first of the file's that names it.
-    pub section: &'static str,
-    pub name: String,
+    section: &'static str,
+    name: String,
     interface: Interface,
-    pub stations: Vec<Station>,
+    stations: Vec<Station>,
     /// None stands for untagged frames.
     vlans: Vec<Option<u16>>,
     /// Whether one of those, or a realm, has tagged frames.
-    pub has_tags: bool,
+    has_tags: bool,
     /// Where the sockets are: on a bond's members, or else on the interface itself.
     devices: Vec<String>,
 }
@@ -82,7 +82,8 @@ pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, NeighbourS
             programs.push(its_sessions);
         }
         trunk.share_out(&devices, &mut shares)?;
-        Upkeep { trunk, taps, mtu: wire.mtu, workers }.start(devices)?;
+        let (is_bond, Trunk { section, name, stations, has_tags, .. }) = (trunk.is_bond(), trunk);
+        Upkeep { section, name, stations, has_tags, is_bond, taps, mtu: wire.mtu, workers }.start(devices)?;
     }
     let ports = shares.into_iter().zip(of_workers).map(|(share, (pool, watch))| Port {
         inlet: Inlet::Rings(Receivers::new(share.receivers, Waker::Watch(watch)).with_spares_in(pool).into()),
@@ -96,7 +97,7 @@ pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, NeighbourS
 }
 
 impl Trunk {
-    pub fn is_bond(&self) -> bool {
+    fn is_bond(&self) -> bool {
         self.devices[0] != self.name
     }
 

@@ -6,18 +6,22 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keel_io::xdp::{Interface, Link, Program, Tap};
+use keel_io::xdp::{Interface, Link, Program, Station, Tap};
 
 use super::kernel_bond::lose_echoes_on;
 use super::link_faults::{self, Fault};
 use super::stacking;
-use super::xdp::Trunk;
 use super::xdp_device::{self, Device};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 pub(super) struct Upkeep {
-    pub trunk: Trunk,
+    /// The first of the file's that names the interface.
+    pub section: &'static str,
+    pub name: String,
+    pub stations: Vec<Station>,
+    pub has_tags: bool,
+    pub is_bond: bool,
     pub taps: Vec<Weak<Tap>>,
     /// The wire's.
     pub mtu: usize,
@@ -55,8 +59,8 @@ impl Upkeep {
         let fault = match outcome {
             Ok(opened) => opened.is_none().then_some(Fault::Down),
             Err(error) => {
-                if self.trunk.is_bond() && stand_in.is_none() && !device.has_program() {
-                    *stand_in = lose_echoes_on(&device.name, &self.trunk.stations).ok();
+                if self.is_bond && stand_in.is_none() && !device.has_program() {
+                    *stand_in = lose_echoes_on(&device.name, &self.stations).ok();
                 }
                 Some(Fault::Unusable(format!("{error:#}")))
             }
@@ -67,7 +71,7 @@ impl Upkeep {
 
     /// Whether a device is back in its place, and passes the checks of a start. By the time that its link is up, the host has set it up.
     fn is_ready(&self, name: &str) -> Result<bool> {
-        let (Trunk { section, name: trunk, .. }, all) = (&self.trunk, Link::all()?);
+        let (Self { section, name: trunk, .. }, all) = (self, Link::all()?);
         let find = |name| all.iter().find(|link| link.name == name);
         let is_back = find(name).zip(find(trunk)).is_some_and(|(link, trunk)| {
             link.has_carrier && (link.index == trunk.index || link.master == Some(trunk.index))
@@ -81,11 +85,11 @@ impl Upkeep {
 
     fn bind_taps(&self) -> std::io::Result<()> {
         for tap in self.taps.iter().filter_map(Weak::upgrade).filter(|tap| tap.has_lost_interface()) {
-            let interface = Interface::find(&self.trunk.name)?;
-            if self.trunk.has_tags {
+            let interface = Interface::find(&self.name)?;
+            if self.has_tags {
                 tap.make_promiscuous(&interface)?;
             }
-            tap.bind(&interface, &self.trunk.stations)?;
+            tap.bind(&interface, &self.stations)?;
         }
         Ok(())
     }

@@ -11,11 +11,11 @@ use tokio::time::{Instant, sleep};
 
 use super::finding::Finding;
 use super::question::Question;
-use super::source::NO_SUCH_PORT;
 use crate::admin::{Client, Location, Request, Summary};
 use crate::block_log::{Answer, CHECKPOINT_EVERY, Excerpt, Located, NO_LOG, Search, Subject, Survey};
 use crate::process::calendar_ms;
 
+pub(super) const NO_SUCH_PORT: &str = "that port is never given to anyone; check it";
 /// How long to wait for the log to reach a time that is only just past, or nearly here.
 const PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(400);

@@ -6,14 +6,12 @@ use anyhow::{Result, ensure};
 use keel_functions::Plan;
 
 use super::finding::Finding;
-use super::inquiry::Inquiry;
+use super::inquiry::{Inquiry, NO_SUCH_PORT};
 use super::question::Question;
 use crate::admin::{Client, Location, Summary};
 use crate::block_log::{Archive, Located, Subject};
 use crate::config::Config;
 use crate::process::calendar_ms;
-
-pub(super) const NO_SUCH_PORT: &str = "that port is never given to anyone; check it";
 
 #[derive(Clone)]
 pub(super) enum Source {
