@@ -33,3 +33,5 @@ A peer whose workers lag could count as a cut, but then every overload would kee
 
 Four later runs counted what was sent. Every packet reached a node, and 24 to 31% were dropped as `drop_stale`, none of them from the wire's queue. The starved sender needed 0.7 to 1.7 s for a round, so two lost packets in a row ended a flow.
 At most three records expired in each run. That points to packets that are lost in breaks, as above, but no single flow was followed.
+
+**Mended since** by [expiry by credit](../0175-expiry-by-credit.md). The tests are `a_flow_whose_only_keepalive_is_lost_in_a_failover_goes_on` and `an_outage_of_weeks_keeps_the_flows`. A keepalive of the far end's that is lost so still shuts it out until the subscriber sends.

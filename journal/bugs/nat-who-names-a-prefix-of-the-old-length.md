@@ -26,3 +26,5 @@ One comparison for each port of an IPv6 subscriber, and one more block for each 
 
 A block that 0.2.0 mixed now has an expected failure, `open_bug_a_block_that_an_earlier_release_shared_…`. Two fixes were weighed, and neither was built. To end its flows would make an upgrade lose them.
 To log it anew would be right only once the old length's last port has rested, and the log would stay wrong for the time before.
+
+**Mended since** by [expiry by credit](../0175-expiry-by-credit.md). The conversion to format 16 ends such flows: `an_upgrade_ends_the_flows_in_a_block_that_is_logged_for_another_length`.

@@ -10,3 +10,5 @@ Found by an independent check of recorded traffic, with a timeout of 4 s. IPv6 w
 | Keep any record that is there while a fault is in force | It expires as that ends, since its timeout of service is still used up |
 | Give a whole timeout at each end | A link that flaps keeps every idle flow for ever |
 | Stop one clock for all the faults that hit the record | This is the fix. It needs the start of each, on the shard's clock. The notes have only ends, and those of cuts are merged to fit a datagram |
+
+**Mended since** by [expiry by credit](../0175-expiry-by-credit.md). The test is `an_outage_keeps_a_flow_when_it_returns_after_one_of_another_kind`.

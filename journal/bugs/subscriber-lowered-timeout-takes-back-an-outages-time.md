@@ -10,3 +10,5 @@ Found by an independent test of what subscribers do. An outage swallowed 20 flow
   To take the longer one would give it to every flow that opens after the change, and let their far ends in. A record has no room to say which it had. A next owner goes by today's timeout for all.
   So no rule that reads only the record can be right: after a change from 60 s to 5, a packet 20 s before it and one 35 s after it leave the same bytes. A fix must rewrite every such deadline at the change, through the log. That was not built.
   The flow always has at least the new timeout of service.
+
+**Mended since** by [expiry by credit](../0175-expiry-by-credit.md). The test is `a_shorter_timeout_takes_no_time_from_a_flow_that_is_not_yet_due`.

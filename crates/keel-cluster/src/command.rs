@@ -29,7 +29,7 @@ pub enum Command {
     Cuts(Vec<Cut>),
     /// See [`Engine::park_for`].
     ParkFor(Vec<NodeId>),
-    /// See [`NetworkFunction::use_format`].
+    /// See [`Engine::use_format`].
     UseFormat(keel_state::Format),
     /// Put these peers to the ping test, and no others.
     Ping(Vec<Suspect>),
@@ -51,7 +51,7 @@ impl Command {
             Self::Routed(is_routed) => engine.set_routed(is_routed),
             Self::Cuts(cuts) => engine.set_cuts(now, &cuts),
             Self::ParkFor(owners) => engine.park_for(owners),
-            Self::UseFormat(format) => engine.function_mut().use_format(format),
+            Self::UseFormat(format) => engine.use_format(format),
             Self::Meet(_) | Self::Ping(_) | Self::Overdue(_) => {}
         }
     }

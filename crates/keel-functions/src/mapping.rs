@@ -10,7 +10,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use keel_packet::{Headers, Protocol};
-use keel_state::{Record, Side, Slot, Store};
+use keel_state::{Record, ShardTime, Side, Slot, Store};
 use zerocopy::transmute;
 
 use crate::flow::{Class, index_for};
@@ -43,6 +43,17 @@ pub(crate) fn shared_by<'a, L: Layout>(
 ) -> Option<&'a Flow<L>> {
     let (index, sought) = (index_for(Side::Inside), records_of(Filtering::EndpointIndependent, flow).next()?);
     store.record_with(index, sought.key(index))
+}
+
+/// The same in a transaction that does not read it.
+pub(crate) fn peek<'a, L: Layout>(state: &'a State<'_, L>, flow: &Flow<L>) -> Option<&'a Flow<L>> {
+    let (index, sought) = (index_for(Side::Inside), records_of(Filtering::EndpointIndependent, flow).next()?);
+    state.peek(state.find(index, sought.key(index))?)
+}
+
+/// For how long no flow has joined a mapping, or left it to sleepers.
+pub(crate) fn unused_ms<L: Layout>(now: ShardTime, mapping: &Flow<L>) -> i32 {
+    now.after(KEEP).millis_since(mapping.deadline)
 }
 
 /// The inside endpoint whose mapping lets a packet from outside open a flow.
@@ -167,6 +178,12 @@ pub(crate) fn leave<L: Layout>(
         let Some((slot, mut record)) = find(state, Side::Inside, &sought) else { continue };
         record.tally = record.tally.saturating_sub(1);
         record.bytes |= u64::from(needs_full_rest) * NEEDS_FULL_REST;
+        // The sleepers may be the last to end, and its port's rest must not count from before this flow's time.
+        if state.has_sleepers() || flow.is_asleep() {
+            let slept_ms = if flow.is_asleep() { flow.slept_ms(state.now()) } else { 0 };
+            let unused_ms = unused_ms(state.now(), &record);
+            record.deadline = record.deadline.plus_millis(unused_ms.saturating_sub(slept_ms).max(0) as u32);
+        }
         match record.class() {
             _ if record.tally > 0 => state.update(slot, &record),
             Class::Mapping => unused = Some((slot, record)),

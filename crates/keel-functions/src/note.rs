@@ -31,6 +31,10 @@ pub enum Note {
     PacketsUntracked,
     /// A packet was passed on, but did not prolong its flow, since scans keep as many flows alive as they may.
     RefreshesWithheld,
+    /// A flow that a fault had kept beyond its timeout went on.
+    FlowsWoken,
+    /// Such a flow was ended, because a new one needed its room.
+    SleepersGaveWay,
 }
 
 impl Reason for Note {

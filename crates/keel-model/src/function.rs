@@ -78,6 +78,8 @@ impl Record for Flow {
     fn deadline(&self) -> ShardTime {
         ShardTime(1 << 29)
     }
+
+    fn set_deadline(&mut self, _: ShardTime) {}
 }
 
 pub struct Marking;

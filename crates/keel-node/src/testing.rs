@@ -32,6 +32,10 @@ impl Record for Count {
     fn deadline(&self) -> ShardTime {
         self.deadline
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.deadline = deadline;
+    }
 }
 
 impl NetworkFunction for Counting {

@@ -21,7 +21,12 @@ fn is_kept_from(held: usize, whole: usize, free: usize) -> bool {
 }
 
 fn is_inbound(record: &Flow) -> bool {
-    record.is_flow() && !record.is_resting() && record.opener() == Side::Outside
+    is_counted(record) && record.opener() == Side::Outside
+}
+
+/// Whether the record is a flow that counts against quotas and shares.
+fn is_counted(record: &Flow) -> bool {
+    record.is_flow() && !record.is_resting() && !record.is_asleep()
 }
 
 /// Whether the record gives its subscriber an entry in the table of subscribers.
@@ -125,7 +130,7 @@ pub fn inbound_has_its_share(
 
     // Neither of those may keep anyone from an end that its subscriber is using.
     let is_in_use = records.iter().any(|it| {
-        let is_own = it.is_flow() && !it.is_resting() && it.opener() == Side::Inside;
+        let is_own = is_counted(it) && it.opener() == Side::Inside;
         is_own
             && if is_translated {
                 it.external() == external && it.protocol() == protocol
@@ -145,17 +150,17 @@ pub fn may_withhold_refresh(records: &[Flow], flow: &Flow, plan: &Plan) -> bool 
         (*flow.inside().ip(), flow.external(), flow.protocol() == Protocol::Tcp);
     let is_rival = |it: &Flow| {
         let is_kept = if is_tcp { it.is_flow() } else { it.is_kept_by_outside() };
-        is_kept && !it.is_resting() && it.opener() == flow.opener()
+        is_kept && is_counted(it) && it.opener() == flow.opener()
     };
     let block_of = |it: &Flow| {
         let is_here = it.external().ip() == external.ip();
         plan.logged_block_around(it.external().port()).filter(|_| is_here)
     };
-    let entries = |is_counted: &dyn Fn(&Flow) -> bool| {
-        records.iter().filter(|it| is_counted(it)).map(|it| *it.inside().ip()).collect::<BTreeSet<_>>().len()
+    let entries = |is_meant: &dyn Fn(&Flow) -> bool| {
+        records.iter().filter(|it| is_meant(it)).map(|it| *it.inside().ip()).collect::<BTreeSet<_>>().len()
     };
-    let blocks = |is_counted: &dyn Fn(&Flow) -> bool| {
-        records.iter().filter(|it| is_counted(it)).filter_map(block_of).collect::<BTreeSet<_>>().len()
+    let blocks = |is_meant: &dyn Fn(&Flow) -> bool| {
+        records.iter().filter(|it| is_meant(it)).filter_map(block_of).collect::<BTreeSet<_>>().len()
     };
     let is_limited = |rivals: usize, used: usize, whole: usize| {
         INBOUND_PART * rivals >= whole && (is_tcp || 3 * whole.saturating_sub(used) < whole)

@@ -32,7 +32,7 @@ pub enum Deed {
         before: Option<Flow>,
         after: Option<Flow>,
     },
-    /// An owner may have put a dormant flow's mark on a record, or taken it off.
+    /// An owner may have put a flow to sleep, or given it the time of a fault.
     Marked { before: Flow, after: Flow },
     /// A packet left a shard's table with no vacancy.
     Filled(ShardId),
@@ -110,14 +110,6 @@ impl<L: Layout> Spy<L> {
         found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, DropReason> {
-        // The middlebox asks itself for a flow's timeout, and so gives it a grace until a new owner's first turn. The host will try again.
-        let has_grace = |it: &Flow<L>| state.vitality(&self.middlebox, it) != state.vitality(self, it);
-        if found
-            .and_then(|slot| state.peek(slot))
-            .is_some_and(|it| state.is_past_deadline(it) && has_grace(it))
-        {
-            return Err(DropReason::NoFlow);
-        }
         let fate = self.middlebox.process(state, &class.parsed, found, packet);
         let slot = found.or_else(|| state.find(class.index, class.key));
         let verdict = fate
@@ -365,14 +357,6 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.idle_timeout(record).filter(|_| self.gives_grace())
     }
 
-    fn timeout_changes(&self) -> u64 {
-        self.middlebox.timeout_changes()
-    }
-
-    fn earlier_idle_timeout(&self, record: &Flow<L>, changes: u64) -> Option<Timeout> {
-        self.middlebox.earlier_idle_timeout(record, changes).filter(|_| self.gives_grace())
-    }
-
     fn longest_idle_timeout(&self) -> Option<Timeout> {
         self.middlebox.longest_idle_timeout().filter(|_| self.gives_grace())
     }
@@ -381,23 +365,32 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.is_hit_by(record, cut)
     }
 
-    fn fullness(&self, occupancy: &Self::Derived, record: &Flow<L>, records: usize, vacancies: usize) -> f32 {
-        self.middlebox.fullness(occupancy, record, records, vacancies)
+    fn may_sleep(&self, record: &Flow<L>) -> bool {
+        self.middlebox.may_sleep(record)
     }
 
     fn is_short_of_room(&self, occupancy: &Self::Derived, records: usize) -> bool {
         self.middlebox.is_short_of_room(occupancy, records)
     }
 
-    fn with_dormancy(&self, record: &Flow<L>, since: Option<ShardTime>) -> Option<Flow<L>> {
-        let changed = self.middlebox.with_dormancy(record, since)?;
+    fn rescheduled(&self, record: &Flow<L>, deadline: ShardTime, is_asleep: bool) -> Flow<L> {
+        let changed = self.middlebox.rescheduled(record, deadline, is_asleep);
         let deed = Deed::Marked { before: first_line(record), after: first_line(&changed) };
         self.notebook.borrow_mut().extend((self.traffic == Traffic::Plain).then_some(deed));
-        Some(changed)
+        changed
     }
 
     fn outlives_expiry(&self, record: &Flow<L>) -> bool {
         self.middlebox.outlives_expiry(record)
+    }
+
+    fn outlasts_upgrade(
+        &self,
+        store: &keel_state::Store<Flow<L>, Occupancy>,
+        record: &Flow<L>,
+        format: Format,
+    ) -> bool {
+        self.middlebox.outlasts_upgrade(store, record, format)
     }
 
     fn begin_owning(&mut self, shard: ShardId) {

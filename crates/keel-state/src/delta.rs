@@ -167,6 +167,8 @@ mod tests {
         fn deadline(&self) -> ShardTime {
             ShardTime(0)
         }
+
+        fn set_deadline(&mut self, _: ShardTime) {}
     }
 
     proptest! {

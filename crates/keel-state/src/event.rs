@@ -90,6 +90,8 @@ pub enum Event {
     RecordsCopied,
     /// A record reached its deadline.
     RecordsExpired,
+    /// A record got back the time of a fault (rule 9).
+    RecordsCredited,
     /// A shard forwards again after a second or more in which it could not. Its flows get a whole timeout from now (rule 9).
     ShardOutages,
     /// A backup compared the whole table of one shard with its owner's.

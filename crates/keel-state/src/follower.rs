@@ -45,7 +45,7 @@ pub(crate) struct Follower {
     /// The batch by which the round trip is being measured, and when it was sent.
     timed: Option<(Seq, Time)>,
     pub copy_window: CopyWindow,
-    /// How new the outages that it was last sent were.
+    /// How new the notes that it was last sent were.
     told_up_to: ShardTime,
 }
 
@@ -195,15 +195,15 @@ impl Follower {
             log.send(self.sent, extra, self.member, term, context);
         }
         // After the batches, which packets wait for and round trips are measured by.
-        if let Some(served_at) = log.outages.news_since(self.told_up_to) {
-            self.told_up_to = served_at;
-            self.tell_outages(log, term, context.output);
+        if log.notes.served_at != self.told_up_to {
+            self.told_up_to = log.notes.served_at;
+            self.send_notes(log, term, context.output);
         }
     }
 
     #[cold]
-    fn tell_outages(&self, log: &Log, term: Term, output: &mut impl Output) {
-        Message::Outages(&log.outages.encode()).send(self.member, term, output);
+    fn send_notes(&self, log: &Log, term: Term, output: &mut impl Output) {
+        Message::Notes(&log.notes.bytes, log.notes.is_of_format_15).send(self.member, term, output);
     }
 
     pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {

@@ -2,8 +2,8 @@
 //! writes records through a [`Transaction`], and the packets it forwards are held until those are safe.
 
 use crate::{
-    Cut, Derived, Exit, InPlace, Key, PacketRef, Reason, Record, ShardId, Side, Slot, Splice, Timeout,
-    Transaction,
+    Cut, Derived, Exit, InPlace, Key, PacketRef, Reason, Record, ShardId, ShardTime, Side, Slot, Splice,
+    Store, Timeout, Transaction,
 };
 
 /// What becomes of a packet that is not dropped.
@@ -176,58 +176,39 @@ pub trait NetworkFunction {
         None
     }
 
-    /// For a record that packets keep alive: by how much each puts off its deadline. Such a record does not expire while its shard
-    /// cannot forward, nor until the shard has served for this long again (rule 9). Any other is due at its deadline.
+    /// For a record that packets keep alive: by how much each puts off its deadline, which it must set by [`ShardTime::after`]. Such a record
+    /// does not expire while its shard cannot forward, and then has this long again (rule 9). Any other is due at its deadline.
     fn idle_timeout(&self, _record: &Self::Record) -> Option<Timeout> {
         None
     }
 
-    /// How many times the function has taken up settings that may give other [timeouts](Self::idle_timeout).
-    fn timeout_changes(&self) -> u64 {
-        0
-    }
-
-    /// A record's [`idle_timeout`](Self::idle_timeout) as it was after so many `changes`, if that is still known. Without it, a
-    /// longer timeout makes a record seem idle for longer than it is, so that an outage from before its last packet may keep it.
-    fn earlier_idle_timeout(&self, _record: &Self::Record, _changes: u64) -> Option<Timeout> {
-        None
-    }
-
-    /// The longest [`idle_timeout`](Self::idle_timeout) that any record can have, [earlier ones](Self::earlier_idle_timeout) included. An outage is remembered until the shard has served for this long.
+    /// The longest [`idle_timeout`](Self::idle_timeout) that any record can have.
     fn longest_idle_timeout(&self) -> Option<Timeout> {
         None
     }
 
-    /// Whether a `cut` may keep packets from a record that has an [`idle_timeout`](Self::idle_timeout). If so, it is kept as in an outage, while there is room.
+    /// Whether a `cut` may keep packets from a record that has an [`idle_timeout`](Self::idle_timeout). If so, it is treated as if its shard had stopped.
     fn is_hit_by(&self, _record: &Self::Record, _cut: &Cut) -> bool {
         false
     }
 
-    /// For such a record: the part that is in use, from 0 to 1, of the scarcest thing that it takes besides its slot. The table has so many `records` and `vacancies`.
-    fn fullness(
-        &self,
-        _derived: &Self::Derived,
-        _record: &Self::Record,
-        _records: usize,
-        _vacancies: usize,
-    ) -> f32 {
-        0.0
+    /// Whether such a record may [sleep](crate::Vitality::Asleep) for a timeout after any fault, however short or doubtful. A function that says so
+    /// must ask for the [vitality](Transaction::vitality) of each record that a packet finds.
+    fn may_sleep(&self, _record: &Self::Record) -> bool {
+        false
+    }
+
+    /// Such a record with another `deadline`, and with [the mark of a sleeper](Record::sleeps_under) or without, if it has room for one.
+    fn rescheduled(&self, record: &Self::Record, deadline: ShardTime, _is_asleep: bool) -> Self::Record {
+        let mut record = *record;
+        record.set_deadline(deadline);
+        record
     }
 
     /// Whether a table of so many `records` has nearly used up the room that it may give to flows, if that is not all of it.
     /// They then expire at their deadline exactly, as when the table [is short of room](Derived::short_of_room).
     fn is_short_of_room(&self, _derived: &Self::Derived, _records: usize) -> bool {
         false
-    }
-
-    /// Such a record as it should be if it has been [dormant](crate::Vitality::Dormant) `since` some time, or if it is not, if that is any different.
-    /// One that bears such a mark stays dormant through later outages, unless the partition becomes known.
-    fn with_dormancy(
-        &self,
-        _record: &Self::Record,
-        _since: Option<crate::ShardTime>,
-    ) -> Option<Self::Record> {
-        None
     }
 
     /// Whether [`expire`](Self::expire) is likely to leave a record in the table. It only decides what is prefetched.
@@ -238,6 +219,16 @@ pub trait NetworkFunction {
     /// Every node can now read `format`, and new records are to be in that (rule 20). Until it is told so, a function must write
     /// only the oldest format that it speaks. It must read all of them at any time.
     fn use_format(&mut self, _format: crate::Format) {}
+
+    /// Whether a record of a `store` may stay once the cluster has only `format`. If not, it expires as it is converted.
+    fn outlasts_upgrade(
+        &self,
+        _store: &Store<Self::Record, Self::Derived>,
+        _record: &Self::Record,
+        _format: crate::Format,
+    ) -> bool {
+        true
+    }
 
     /// This worker may now own a shard that another has had, or that it has recovered. What it wrote as an earlier owner may have been undone.
     fn begin_owning(&mut self, _shard: ShardId) {}

@@ -86,8 +86,10 @@ impl<R: Record, D: Derived<R>> Recovery<R, D> {
                 self.replica.comparison.tell(self.term.shard, context);
                 context.tally.add(Event::BatchesCaughtUp, is_new?.into());
             }
-            Message::Outages(bytes) if self.source == Some(from) => self.replica.take_outages(bytes)?,
-            Message::Batch(_) | Message::Outages(_) => {}
+            Message::Notes(bytes, is_old) if self.source == Some(from) => {
+                self.replica.take_notes(bytes, is_old)?
+            }
+            Message::Batch(_) | Message::Notes(..) => {}
             Message::Probe(_) => return Err(Event::MessagesMalformed),
         }
         Ok(())

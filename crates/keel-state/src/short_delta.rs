@@ -167,6 +167,8 @@ mod tests {
         fn deadline(&self) -> ShardTime {
             unreachable!("it is in no table")
         }
+
+        fn set_deadline(&mut self, _: ShardTime) {}
     }
 
     impl Words {

@@ -5,6 +5,11 @@ use std::time::Duration;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+/// How long a record stays live after its deadline, so that a packet which was sent in time and delayed on the way still finds its flow.
+pub(crate) const GRACE_MS: u32 = 100;
+/// A shorter fault gives no record its timeout again (rule 9).
+pub const SHORTEST_OUTAGE: Duration = Duration::from_secs(1);
+
 /// A reading of one node's clock, which never goes back and keeps running while the node is paused.
 /// Readings from different nodes cannot be compared.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -65,8 +70,8 @@ impl From<Duration> for Timeout {
     #[inline]
     fn from(duration: Duration) -> Self {
         let seconds = duration.as_secs().min(ShardTime::MAX_SPAN.as_secs() + 1) as u32;
-        // The time that it is added to was rounded down, by up to a millisecond.
-        Self(seconds * 1000 + duration.subsec_nanos().div_ceil(1_000_000) + 1)
+        // The time that it is added to was rounded down, by up to a millisecond. It is even too, so a deadline that is set by this is odd.
+        Self((seconds * 1000 + duration.subsec_nanos().div_ceil(1_000_000) + 1) | 1)
     }
 }
 
@@ -91,6 +96,34 @@ impl ShardTime {
     pub fn checked_after(self, duration: impl Into<Timeout>) -> Option<Self> {
         let timeout = duration.into();
         (timeout <= Timeout::MAX).then_some(Self(self.0.wrapping_add(timeout.0)))
+    }
+
+    /// The time that is just so many `millis` later. It is no deadline for a record that has an [idle timeout](crate::NetworkFunction::idle_timeout).
+    #[inline]
+    pub fn plus_millis(self, millis: u32) -> Self {
+        Self(self.0.wrapping_add(millis))
+    }
+
+    /// Milliseconds from `earlier` to this time, or none if that is in fact later.
+    #[inline]
+    pub(crate) fn age_of(self, earlier: Self) -> u32 {
+        self.millis_since(earlier).max(0) as u32
+    }
+
+    /// Whether a `deadline` and its grace are over.
+    #[inline]
+    pub(crate) fn is_past(self, deadline: Self) -> bool {
+        self.millis_since(deadline) > GRACE_MS as i32
+    }
+
+    /// Whether it is a deadline that has had a whole timeout for a fault (rule 9). Those that packets set are odd.
+    pub(crate) fn is_credited(self) -> bool {
+        self.0 & 1 == 0
+    }
+
+    /// The first such from this time on.
+    pub(crate) fn credited(self) -> Self {
+        Self(self.0.wrapping_add(1) & !1)
     }
 
     /// Milliseconds from `earlier` to this time; negative if `earlier` is in fact later.

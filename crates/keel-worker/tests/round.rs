@@ -30,6 +30,10 @@ impl Record for Unused {
     fn deadline(&self) -> ShardTime {
         self.1
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.1 = deadline;
+    }
 }
 
 /// Takes its time over each packet. It drops those from inside, and forwards the rest.

@@ -16,6 +16,8 @@ const ESTABLISHED: u32 = 1;
 const CLIENT_DONE: u32 = 2;
 const BACKEND_DONE: u32 = 4;
 const CLOSED: u32 = CLIENT_DONE | BACKEND_DONE;
+/// A fault keeps it beyond its timeout.
+const ASLEEP: u32 = 1 << 7;
 /// The rest of the flags are the low bits of the number that the backend's SYN acknowledged, or zero.
 const FLAG_BITS: u32 = 8;
 
@@ -64,12 +66,21 @@ impl Connection {
             (Side::Outside, Kind::Plain) => ESTABLISHED,
             _ => 0,
         };
-        self.deadline = now.after(self.idle_timeout());
+        *self = self.rescheduled(now.after(self.idle_timeout()), false);
+    }
+
+    pub(crate) fn rescheduled(self, deadline: ShardTime, is_asleep: bool) -> Self {
+        Self { deadline, flags: self.flags & !ASLEEP | if is_asleep { ASLEEP } else { 0 }, ..self }
+    }
+
+    fn is_asleep(&self) -> bool {
+        self.flags & ASLEEP != 0
     }
 
     pub(crate) fn state_name(&self) -> &'static str {
         match (self.is_open(), self.is_established()) {
             (false, _) => "closed",
+            _ if self.is_asleep() => "asleep",
             (true, true) => "established",
             (true, false) => "opening",
         }
@@ -121,6 +132,15 @@ impl Record for Connection {
     fn deadline(&self) -> ShardTime {
         self.deadline
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.deadline = deadline;
+    }
+
+    /// Any sleeper's room is as good as another's.
+    fn sleeps_under(&self) -> Option<u128> {
+        self.is_asleep().then_some(0)
+    }
 }
 
 pub(crate) fn key(client: SocketAddrV4) -> Key {
@@ -139,10 +159,10 @@ impl Load {
 
 impl Derived<Connection> for Load {
     fn observe(&mut self, old: Option<&Connection>, new: Option<&Connection>) {
-        if let Some(old) = old.filter(|old| old.is_open()) {
+        if let Some(old) = old.filter(|old| old.is_open() && !old.is_asleep()) {
             *self.0.entry(old.backend()).or_default() -= 1;
         }
-        if let Some(new) = new.filter(|new| new.is_open()) {
+        if let Some(new) = new.filter(|new| new.is_open() && !new.is_asleep()) {
             *self.0.entry(new.backend()).or_default() += 1;
         }
     }

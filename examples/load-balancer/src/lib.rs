@@ -15,7 +15,9 @@ use keel_node::function::Gauge;
 use keel_node::simple::{Column, Function, State, json};
 use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Headers, Rewrite, Transport, ipv4};
-use keel_state::{Classified, Cut, Exit, Fate, NetworkFunction, ShardId, Side, Slot, Timeout};
+use keel_state::{
+    Classified, Cut, Exit, Fate, NetworkFunction, ShardId, ShardTime, Side, Slot, Timeout, Vitality,
+};
 
 pub use self::connection::{Connection, Load};
 use self::connection::{ESTABLISHED_IDLE, key};
@@ -37,6 +39,9 @@ keel_node::reasons! {
         TableFull,
     }
 }
+
+/// A sleeper may be about to get back the time of a fault, and then keeps its room.
+const SLEEPERS_TRIED: usize = 64;
 
 /// One worker's balancer.
 pub struct Balancer {
@@ -70,6 +75,24 @@ impl Balancer {
         let is_unfit =
             !self.backends.contains(&known.backend()) || self.health.is_down(known.backend()) && is_any_up();
         !known.is_open() || is_unfit && !is_copy
+    }
+
+    /// Whether a segment from `side`, which `opens` a connection or not, may go on with one. A fault keeps those whose time is up, for their
+    /// backends. While it lasts their clients may go on too, since anyone may call the service.
+    fn goes_on(&self, state: &State<'_, Self>, known: &Connection, side: Side, opens: bool) -> bool {
+        let least = if side == Side::Inside { Vitality::Asleep } else { Vitality::Owed };
+        match state.vitality(self, known) {
+            Vitality::Live => true,
+            vitality => vitality >= least && !opens && self.backends.contains(&known.backend()),
+        }
+    }
+
+    fn end_a_sleeper(&self, state: &mut State<'_, Self>) {
+        let mut slots = state.sleepers(0..=0).map(|(_, slot)| slot).take(SLEEPERS_TRIED);
+        let found =
+            slots.find(|&slot| state.peek(slot).is_some_and(|it| state.vitality(self, it) != Vitality::Live));
+        drop(slots);
+        found.inspect(|&slot| state.remove(slot));
     }
 
     fn backends_down(&self) -> impl Iterator<Item = &SocketAddrV4> {
@@ -194,7 +217,10 @@ impl NetworkFunction for Balancer {
             return Ok(Fate::Taken);
         }
         let opens = side == Side::Outside && is_first(segment);
-        let mut connection = match found.map(|slot| state.get(slot)) {
+        let mut connection = match found
+            .map(|slot| state.get(slot))
+            .filter(|it| self.goes_on(state, it, side, opens))
+        {
             Some(known) if side == Side::Inside && headers.source != known.backend() => Err(Dropped::Stray),
             Some(known) if !(opens && self.is_replaced_by_syn(&known, segment)) => Ok(known),
             _ if opens && self.health.is_undecided() => {
@@ -207,6 +233,9 @@ impl NetworkFunction for Balancer {
             _ => Err(Dropped::NoConnection),
         }?;
         connection.follow(side, segment, state.now());
+        if found.is_none() && state.vacancies() == 0 {
+            self.end_a_sleeper(state);
+        }
         state.put(found, &connection).ok_or(Dropped::TableFull)?;
 
         let mut rewrite = Rewrite::new(&headers, packet);
@@ -225,6 +254,14 @@ impl NetworkFunction for Balancer {
         let Cut::Routes(side, lost) = cut else { return !matches!(cut, Cut::Shards(_)) };
         let end = if *side == Side::Outside { connection.client() } else { connection.backend() };
         lost.contains((*end.ip()).into())
+    }
+
+    fn may_sleep(&self, _: &Connection) -> bool {
+        true
+    }
+
+    fn rescheduled(&self, connection: &Connection, deadline: ShardTime, is_asleep: bool) -> Connection {
+        connection.rescheduled(deadline, is_asleep)
     }
 
     fn longest_idle_timeout(&self) -> Option<Timeout> {

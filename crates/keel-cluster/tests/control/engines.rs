@@ -28,6 +28,10 @@ impl Record for Unused {
     fn deadline(&self) -> ShardTime {
         self.0
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.0 = deadline;
+    }
 }
 
 /// A packet is one byte, which is its shard.

@@ -41,7 +41,10 @@ impl<L: Layout> Middlebox<L> {
         }
         // Its successor takes its place in the counts.
         let replaced = ended.filter(|ended| {
-            !ended.is_resting() && ended.opener() == side && ended.subscriber() == subscriber
+            !ended.is_resting()
+                && !ended.is_asleep()
+                && ended.opener() == side
+                && ended.subscriber() == subscriber
         });
         let class = self.plan.class_of(subscriber);
         if class.logs_flows {
@@ -133,7 +136,7 @@ impl<L: Layout> Middlebox<L> {
         let (class, own) =
             (self.plan.class_of(subscriber), occupancy.own_flows_and_records(subscriber).0.live);
         match flow.opener() {
-            _ if !flow.counts_as_closed() => true,
+            _ if !flow.counts_as_closed() && !flow.is_asleep() => true,
             Side::Inside => own < class.quotas.live_flows,
             Side::Outside => own + occupancy.inbound().of(subscriber).live < Self::inbound_quota(class),
         }
@@ -295,7 +298,8 @@ impl<L: Layout> Middlebox<L> {
         }
         let is_in_use = match mapping {
             Some((_, mapping)) => {
-                mapping.tally > occupancy.unattended().on_port(protocol, mapping.as_ipv4().external()).into()
+                let unattended = occupancy.unattended().on_port(protocol, mapping.as_ipv4().external());
+                mapping.tally > u64::from(unattended) + occupancy.sleeping().of(mapping.as_ipv4())
             }
             None => occupancy.attended(subscriber) > 0,
         };

@@ -217,7 +217,7 @@ impl<L: Layout> Middlebox<L> {
             state.find(flow::index_for(side), flow::key_for::<L>(side, &headers)).map(|slot| state.get(slot))
         };
         let known = record(state);
-        let live = known.filter(|flow| self.is_live(state, flow, side));
+        let live = known.filter(|flow| self.is_open_to(state, flow, side));
         let nat = self.plan.translation(side, &headers);
         let filtering =
             nat.filter(|_| side == Side::Outside && live.is_none() && !headers.protocol().is_tunnel());

@@ -1,22 +1,26 @@
-//! Flows that a fault keeps beyond their deadlines (rule 9): which those are, what they let through, and when their room is needed.
+//! Flows that a fault keeps beyond their deadlines (rule 9): which those are, what they let through, and how they wake.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
-use keel_packet::{Endpoint, Headers};
-use keel_state::{Cut, Derived, ShardTime, Side, Slot, Vitality};
+use keel_packet::tcp::{Kind, Segment};
+use keel_packet::{Endpoint, Headers, Transport};
+use keel_state::{Cut, Side, Slot, Vitality};
 
 use super::Middlebox;
-use crate::{DropReason, Flow, Layout, Occupancy, Realm, State, former, mapping};
-
-/// How long after its deadline a flow may still pass a packet (rule 9).
-const LATEST_MS: i32 = 1000;
+use crate::{DropReason, Flow, Layout, Note, Realm, State, block_log, former, mapping};
 
 impl<L: Layout> Middlebox<L> {
-    /// Whether a packet from `side` may go on with a flow. Only its subscriber takes up one that is dormant or suspended.
+    /// Whether a flow is within its timeout, or a fault has made up for that.
     #[inline(always)]
-    pub(super) fn is_live(&self, state: &State<'_, L>, flow: &Flow<L>, side: Side) -> bool {
-        let least = if side == Side::Inside { Vitality::Dormant } else { Vitality::Live };
-        !flow.is_resting() && (!state.is_past_deadline(flow) || self.vitality(state, *flow) >= least)
+    pub(super) fn is_live(&self, state: &State<'_, L>, flow: &Flow<L>) -> bool {
+        !flow.is_resting() && (!state.is_past_deadline(flow) || self.vitality(state, *flow) == Vitality::Live)
+    }
+
+    /// Whether a packet from `side` may go on with a flow: it is live, or it sleeps and that is its subscriber's.
+    #[inline]
+    pub(super) fn is_open_to(&self, state: &State<'_, L>, flow: &Flow<L>, side: Side) -> bool {
+        self.is_live(state, flow) || side == Side::Inside && self.may_wake(state, *flow)
     }
 
     #[cold]
@@ -25,20 +29,73 @@ impl<L: Layout> Middlebox<L> {
         state.vitality(self, &flow)
     }
 
-    /// Whether a packet from outside goes on with a suspended flow. It does if it could open one in its place, since that flow may be live.
+    /// It may have ended, so it keeps no verdict: today's rules must allow it.
     #[cold]
     #[inline(never)]
-    pub(super) fn is_called_again(
+    fn may_wake(&self, state: &State<'_, L>, flow: Flow<L>) -> bool {
+        !flow.is_resting()
+            && self.vitality(state, flow) >= Vitality::Asleep
+            && !self.plan.forbids(&state.derived().listed(&flow))
+            && self.infrastructure.check(flow.inside().address(), flow.remote().address()).is_ok()
+    }
+
+    /// Whether a packet wakes a flow that is not live. The subscriber's does, unless it begins another connection. One from outside does
+    /// if the flow is owed time, and the packet could open another in its place.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn is_woken_by(
         &self,
         state: &mut State<'_, L>,
         flow: Flow<L>,
+        side: Side,
         headers: Headers<L::End>,
     ) -> Result<bool, DropReason> {
-        Ok(self.vitality(state, flow) == Vitality::Suspended
-            && self.inside_end(state, Side::Outside, &headers)? == flow.inside())
+        let is_syn = matches!(
+            headers.transport,
+            Transport::Tcp(Segment { kind: Kind::Syn { .. }, acknowledgement: None, .. })
+        );
+        let is_sought = match side {
+            Side::Inside => !is_syn,
+            Side::Outside => {
+                self.vitality(state, flow) == Vitality::Owed
+                    && self.inside_end(state, side, &headers)? == flow.inside()
+            }
+        };
+        let wakes = is_sought && self.may_wake(state, flow);
+        if wakes {
+            self.check_policy()?;
+            if self.plan.class_of(flow.subscriber()).logs_flows {
+                block_log::flows::check_room(state, self.plan.log.as_ref(), side)?;
+            }
+        }
+        Ok(wakes)
     }
 
-    /// Whether any of the flows that a mapping or a permit counts is neither dormant, suspended nor waiting for its turn to expire.
+    /// Counts a flow that has just woken, and logs it as one that opens, since it may have been taken to have ended.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn note_woken(&mut self, state: &mut State<'_, L>, flow: Flow<L>) {
+        self.notes.count(Note::FlowsWoken);
+        self.log_flow(state, &flow.asleep(false));
+    }
+
+    /// Whether a record that is due may sleep. None may stand in the way of what an operator has changed.
+    pub(super) fn lets_sleep(&self, record: &Flow<L>) -> bool {
+        let external = record.as_ipv4().external();
+        let is_in_the_way = |nat: &crate::plan::NatPlan| {
+            !self.plan.lists_forward(record.as_ipv4())
+                && (nat.is_retired(*external.ip()) || nat.is_for_forwards(external))
+        };
+        match record.is_flow() {
+            true => {
+                self.plan.has_subscriber_of(record)
+                    && !self.plan.nat.as_ref().is_some_and(|nat| record.is_translated() && is_in_the_way(nat))
+            }
+            false => !record.is_waiting_syn(),
+        }
+    }
+
+    /// Whether any of the flows that a mapping or a permit counts is neither asleep nor waiting for its turn to expire.
     #[inline(never)]
     pub(crate) fn has_live_flow(&self, state: &mut State<'_, L>, counter: &Flow<L>) -> bool {
         let port_shared_by = |flow: &Flow<L>| (flow.is_flow() && flow.shares_port()).then(|| port_of(flow));
@@ -47,17 +104,17 @@ impl<L: Layout> Middlebox<L> {
             return false;
         }
         let (port, called) = (port_of(counter), *counter.as_ipv4().remote().ip());
-        let has_ended = |slot| state.peek(slot).is_some_and(|it| !self.is_live(state, it, Side::Outside));
+        let has_ended = |slot| state.peek(slot).is_some_and(|it| !self.is_live(state, it));
         let is_waiting = |&slot: &Slot| {
             state.peek(slot).is_some_and(|flow| {
                 port_shared_by(flow) == Some(port)
                     && (called.is_unspecified() || called == *flow.as_ipv4().remote().ip())
-                    && !flow.has_lapsed()
+                    && !flow.is_asleep()
                     && has_ended(slot)
                     && former::slots(state, flow).all(has_ended)
             })
         };
-        let awake = counter.tally.saturating_sub(state.derived().dormant().of(counter.as_ipv4())) as usize;
+        let awake = counter.tally.saturating_sub(state.derived().sleeping().of(counter.as_ipv4())) as usize;
         let listed = state.listed_in(port);
         listed.len() < awake || listed.filter(is_waiting).take(awake).count() < awake
     }
@@ -88,119 +145,32 @@ impl<L: Layout> Middlebox<L> {
                 (is_hairpin || is_routed_back)
                     && other_shard().is_some_and(|it| stopped.binary_search(&it).is_ok())
             }
-            Cut::Partition => true,
-            // It has most likely ended, so it must not hold a port open for want of its mark.
-            Cut::Suspected => !flow.shares_port() || self.marks_dormancy(),
+            Cut::Partition | Cut::Suspected => true,
         }
     }
 
-    /// Whether a flow is dormant, and would have had its rest by now if it had expired.
+    /// Whether a flow sleeps, and would have had its rest by now if it had expired.
     pub(super) fn has_slept_through_rest(&self, state: &State<'_, L>, flow: Flow<L>) -> bool {
-        let rested_ms = state.now().millis_since(flow.deadline).saturating_sub(LATEST_MS);
-        i64::from(rested_ms) >= self.plan.port_rest().as_millis() as i64
-            && self.has_slept_since_deadline(state, flow)
+        flow.is_asleep()
+            && !self.is_live(state, &flow)
+            && self.rest_left(state, &flow, None, None) == Some(Duration::ZERO)
     }
 
-    /// Whether every node knows the [mark](Flow::has_lapsed) of a dormant flow.
-    pub(super) fn marks_dormancy(&self) -> bool {
-        self.format.runtime >= 15
-    }
-
-    /// A flow with that mark, if it has been `dormant_since` some time, or else without it. `None` if it is so already.
-    ///
-    /// An outage may have kept it live long after its deadline. That is then put off, since its port's rest counts from there.
-    pub(super) fn marked(&self, flow: &Flow<L>, dormant_since: Option<ShardTime>) -> Option<Flow<L>> {
-        // An owner of an earlier format would not take the mark off again.
-        if !self.marks_dormancy() || !flow.is_flow() || flow.has_lapsed() == dormant_since.is_some() {
-            return None;
-        }
-        let mut marked = flow.lapsed(dormant_since.is_some());
-        let more_ms = dormant_since.map_or(0, |it| it.millis_since(flow.deadline) - LATEST_MS);
-        marked.deadline = ShardTime(flow.deadline.0.wrapping_add_signed(more_ms.max(0)));
-        Some(marked)
-    }
-
-    /// Whether a flow has been dormant, and has let nothing in since its deadline.
-    fn has_slept_since_deadline(&self, state: &State<'_, L>, flow: Flow<L>) -> bool {
-        match self.vitality(state, flow) {
-            Vitality::Live | Vitality::Suspended => false,
-            Vitality::Dormant => flow.has_lapsed() || !self.marks_dormancy(),
-            // One that was ended on purpose has lost its own deadline.
-            Vitality::Overdue => {
-                flow.has_lapsed() && flow.deadline.millis_since(state.overdue_deadline()) > 0
-            }
-        }
-    }
-
-    /// The part in use of whichever is shortest: the flow's quotas of flows, closed connections and ports, its address's blocks, the entries for
-    /// subscribers, a table with so many `records` and `vacancies`, and the outside's share of each. In a resize the smaller size counts.
-    pub(super) fn fullness_for(
-        &self,
-        occupancy: &Occupancy,
-        flow: &Flow<L>,
-        records: usize,
-        vacancies: usize,
-    ) -> f32 {
-        let (subscriber, blocks) = (flow.subscriber(), occupancy.ports().free_blocks());
-        let (class, is_inbound) = (self.plan.class_of(subscriber), flow.opener() == Side::Outside);
-        let (own, visits) =
-            (occupancy.own_flows_and_records(subscriber).0, occupancy.inbound().of(subscriber));
-        let nat = self.plan.nat.as_ref().filter(|_| flow.is_translated());
-        let most_ports =
-            class.translation.zip(nat).map(|(it, nat)| it.block_limit.saturating_mul(nat.port_block));
-        let ports = || Some(occupancy.holding_of(&self.plan, subscriber)?.ports_in_use());
-        let free_blocks = || blocks.count(occupancy.place_of(*flow.as_ipv4().external().ip()));
-        let entries = Derived::<Flow<L>>::used(occupancy)[0] as usize;
-        let vacant_entries = occupancy.vacant_subscribers();
-        let closed = if is_inbound { visits.closed } else { own.closed };
-        let uses = [
-            Some(occupancy.flow_usage(&self.plan, records)),
-            Some((own.live as usize, class.quotas.live_flows as usize)),
-            flow.counts_as_closed().then_some((closed as usize, class.quotas.closed_flows as usize)),
-            Some((entries, self.plan.subscribers_per_shard().min(entries + vacant_entries))),
-            most_ports.and_then(|most| Some((ports()?, most))),
-            nat.map(|_| (blocks.per_address() - free_blocks(), blocks.per_address())),
-        ];
-        let uses_by_outside = is_inbound.then(|| {
-            let free = self.free_among(occupancy, records, vacancies);
-            let (records, entries) = (occupancy.inbound_records(), occupancy.inbound().subscribers());
-            [
-                Some(((own.live + visits.live) as usize, Self::inbound_quota(class) as usize)),
-                most_ports
-                    .filter(|_| !occupancy.is_forwarded(flow.as_ipv4()))
-                    .map(|most| (visits.total() as usize, most / 2)),
-                Some((records, self.inbound_share_of(records, free))),
-                Some((entries, self.inbound_share_of(entries, vacant_entries))),
-                nat.map(|nat| {
-                    let share =
-                        (self.plan.limits.inbound_share * blocks.per_address() as f64).ceil() as usize;
-                    (occupancy.inbound().blocks_beside(nat.block_of(flow.as_ipv4().external())), share)
-                }),
-            ]
-        });
-        let uses = uses.into_iter().chain(uses_by_outside.into_iter().flatten());
-        uses.flatten().map(|(used, all)| used as f32 / all as f32).fold(0.0, f32::max)
-    }
-
-    /// Ends a record while a cut is remembered. A flow that is dormant ends because its room is needed. It has let nothing in since its
-    /// deadline, so its port's rest counts from then.
+    /// What is left of a rest of at `most` so long, for the port of a `sleeper` that ends. It has let nothing through since its deadline, so
+    /// the rest counts from then, or from when another flow last left the `mapping` that it shares.
     #[cold]
     #[inline(never)]
-    pub(super) fn reclaim(&mut self, state: &mut State<'_, L>, slot: Slot) {
-        let flow = state.get(slot);
-        let is_dormant = self.has_slept_since_deadline(state, flow);
-        self.time_out(state, slot);
-        if is_dormant
-            && !flow.has_former()
-            && let Some((slot, mut resting)) = mapping::find(state, Side::Inside, &flow)
-            && resting.is_resting()
-        {
-            let now = state.now();
-            let left_ms =
-                resting.deadline.millis_since(now) - (now.millis_since(flow.deadline) - LATEST_MS).max(0);
-            resting.deadline = ShardTime(now.0.wrapping_add_signed(left_ms.max(0)));
-            state.update(slot, &resting);
-        }
+    pub(super) fn rest_left(
+        &self,
+        state: &State<'_, L>,
+        sleeper: &Flow<L>,
+        mapping: Option<&Flow<L>>,
+        most: Option<Duration>,
+    ) -> Option<Duration> {
+        let (now, rested_ms) = (state.now(), sleeper.slept_ms(state.now()));
+        let rested_ms = mapping.map_or(rested_ms, |it| rested_ms.min(mapping::unused_ms(now, it)));
+        let whole = self.plan.port_rest().min(most.unwrap_or(Duration::MAX));
+        Some(whole.saturating_sub(Duration::from_millis(rested_ms.max(0) as u64)))
     }
 }
 

@@ -45,7 +45,7 @@ impl<L: Layout> Middlebox<L> {
         inside: L::End,
         ended: Option<&Flow<L>>,
     ) -> Result<Grant, DropReason> {
-        if ended.is_some_and(|ended| self.may_have_connection(state, ended, side)) {
+        if ended.is_some_and(|ended| self.may_have_connection(state, ended)) {
             return Ok(Grant::Inherited);
         }
         let grant = self.grant_afresh(state, side, headers, inside)?;
@@ -213,10 +213,10 @@ impl<L: Layout> Middlebox<L> {
         Ok(())
     }
 
-    /// Whether a flow has a TCP connection that may still live for a packet from `side`, be it its own or a former one.
-    pub(super) fn may_have_connection(&self, state: &State<'_, L>, flow: &Flow<L>, side: Side) -> bool {
+    /// Whether a flow has a TCP connection that may still live, be it its own or a former one.
+    pub(super) fn may_have_connection(&self, state: &State<'_, L>, flow: &Flow<L>) -> bool {
         flow.is(Protocol::Tcp)
-            && (self.is_live(state, flow, side) && flow.tcp.is_answered() && !flow.is_finished()
+            && (self.is_live(state, flow) && flow.tcp.is_answered() && !flow.is_finished()
                 || former::is_any_left(state, flow))
     }
 }

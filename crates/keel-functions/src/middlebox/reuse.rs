@@ -102,7 +102,7 @@ impl<L: Layout> Middlebox<L> {
     ) {
         let is_replaced = match sequel {
             // The last data or the RST may have been lost, and the SYN be a late copy.
-            Sequel::Opens => old.is_closed() && self.is_live(state, old, side),
+            Sequel::Opens => old.is_closed() && self.is_live(state, old),
             Sequel::Answers => {
                 waiting::forget(state, new);
                 true

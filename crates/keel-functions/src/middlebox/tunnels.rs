@@ -1,7 +1,7 @@
 //! What the flows of GRE, ESP and 6in4 need beyond those of UDP.
 //!
 //! A *tunnel* is known by its protocol and its two addresses. So one subscriber has each external address and far end, from the
-//! tunnel's first packet until it has rested, and any other is refused. One that is only dormant has most likely ended, and gives way.
+//! tunnel's first packet until it has rested, and any other is refused. One that sleeps has most likely ended, and gives way.
 //!
 //! A translated tunnel holds a port all the same, one of ICMP's, which is in no packet and in no key. That keeps its subscriber on the
 //! address and in the log of port blocks, and a retired address from being released.
@@ -66,7 +66,7 @@ impl<L: Layout> Middlebox<L> {
     ) -> bool {
         self.may_pass_untracked(side, headers) && {
             let found = state.find(flow::index_for(side), flow::key_for::<L>(side, headers));
-            !found.map(|slot| state.get(slot)).is_some_and(|flow| self.is_live(state, &flow, side))
+            !found.map(|slot| state.get(slot)).is_some_and(|flow| self.is_open_to(state, &flow, side))
         }
     }
 

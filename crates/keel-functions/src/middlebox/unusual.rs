@@ -87,12 +87,12 @@ impl<L: Layout> Middlebox<L> {
         let side = parsed.side;
         let found = state.find(flow::index_for(side), flow::key_for::<L>(side, headers));
         let is_of_flow =
-            || found.map(|slot| state.get(slot)).is_some_and(|it| self.is_live(state, &it, side));
+            || found.map(|slot| state.get(slot)).is_some_and(|it| self.is_open_to(state, &it, side));
         self.check_remote(parsed, flow::local_and_remote(side, headers).1.address(), is_of_flow)?;
         if headers.protocol().is_tunnel()
             && found.is_some_and(|slot| {
                 let flow = state.get(slot);
-                self.is_live(state, &flow, side) && tunnels::is_reflected(&flow)
+                self.is_open_to(state, &flow, side) && tunnels::is_reflected(&flow)
             })
         {
             return Err(DropReason::TunnelTaken);
@@ -107,7 +107,8 @@ impl<L: Layout> Middlebox<L> {
             // Only a packet that would have passed is answered, so that a scan learns nothing.
             let flow = found.map(|slot| state.get(slot));
             let resumed = flow.and_then(|flow| former::resumed(state, &flow, side, headers));
-            let live = resumed.map(|(_, flow)| flow).or(flow).filter(|flow| self.is_live(state, flow, side));
+            let live =
+                resumed.map(|(_, flow)| flow).or(flow).filter(|flow| self.is_open_to(state, flow, side));
             let inside = match live {
                 Some(mut flow) => self.follow(state, &mut flow, side, headers).map(|_| flow.inside())?,
                 None => self.inside_end(state, side, headers)?,
@@ -152,8 +153,8 @@ impl<L: Layout> Middlebox<L> {
         }
         let (key, remote) = flow::key_and_remote_for_error::<L>(side, &error);
         let flow = state.find(flow::index_for(side), key).map(|slot| state.get(slot));
-        // An error takes up no dormant flow, from either side.
-        let flow = flow.filter(|flow| self.is_live(state, flow, Side::Outside));
+        // An error wakes no flow, from either side.
+        let flow = flow.filter(|flow| self.is_live(state, flow));
         if flow.is_none() && self.is_about_untracked(side, &error) {
             return self.forward_error_about_other(parsed, packet, largest_piece).map(|()| (None, None));
         }

@@ -49,7 +49,7 @@ impl<L: Layout> Middlebox<L> {
         let (inside, external) = (waiting.inside(), waiting.external());
         let old = found.map(|slot| (slot, state.get(slot)));
         if old.is_some_and(|(_, it)| {
-            self.is_live(state, &it, Side::Inside) && (it.external() == external || !it.is_closed())
+            self.is_open_to(state, &it, Side::Inside) && (it.external() == external || !it.is_closed())
         }) {
             return Ok(found);
         }

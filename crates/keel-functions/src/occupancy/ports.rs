@@ -43,10 +43,6 @@ impl Holding {
         self.blocks.into()
     }
 
-    pub fn ports_in_use(&self) -> usize {
-        self.in_use as usize
-    }
-
     /// Whether it has any block, and has them on this address.
     pub fn is_on(&self, address: usize) -> bool {
         self.blocks > 0 && self.address() == address
@@ -192,7 +188,17 @@ impl Ports {
 
     /// Whether the block that has this port is nobody's.
     pub(super) fn is_block_free(&self, address: usize, port: u16) -> bool {
-        self.block(address, (port - self.first_port as u16) / self.block_size as u16).0.held == [0; SPACES]
+        self.held_around(address, port) == [0; SPACES]
+    }
+
+    /// How many ports are taken in the block that has this one.
+    pub(super) fn taken_around(&self, address: usize, port: u16) -> usize {
+        self.held_around(address, port).into_iter().map(usize::from).sum()
+    }
+
+    #[inline(always)]
+    fn held_around(&self, address: usize, port: u16) -> [u16; SPACES] {
+        self.block(address, (port - self.first_port as u16) / self.block_size as u16).0.held
     }
 
     /// Whether a block of a subscriber's holding was given to that very one, and not to a prefix of another length with its identity.

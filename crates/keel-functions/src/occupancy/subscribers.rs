@@ -8,7 +8,7 @@ use zerocopy::FromZeros;
 use super::ports::Holding;
 use crate::{Flow, Layout, SubscriberId};
 
-/// Some flows that are not resting.
+/// Some flows that neither rest nor sleep.
 #[derive(Clone, Copy, Default, FromZeros)]
 pub(crate) struct FlowCounts {
     pub live: u32,

@@ -40,6 +40,10 @@ impl NetworkFunction for General {
         self.0.process(state, parsed, found, packet)
     }
 
+    fn longest_idle_timeout(&self) -> Option<keel_state::Timeout> {
+        self.0.longest_idle_timeout()
+    }
+
     fn expire(&mut self, state: &mut State<'_>, slot: Slot) {
         self.0.expire(state, slot);
     }

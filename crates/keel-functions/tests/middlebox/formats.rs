@@ -26,7 +26,7 @@ fn ipv6_packet() -> Vec<u8> {
 
 fn records<L: Layout>(format: Format, changes: &str, more: &[Vec<u8>]) -> String {
     let mut rig = Rig::<L>::in_layout(1, changes);
-    rig.pair.transact(ShardId(0), |function, _| function.use_format(format));
+    rig.pair.use_format(format);
     let external = rig.outbound(&Tcp::syn(100).between(CLIENT, SERVER)).unwrap();
     rig.inbound(&Tcp::syn(900).ack(101).between(SERVER, external)).unwrap();
     for packet in [wire::udp(CLIENT, SERVER), wire::ping(CLIENT, SERVER)].iter().chain(more) {
@@ -77,7 +77,7 @@ fn messages_format_sample() {
         let function = || Middlebox::<Narrow>::new(plan.clone(), [1; 32]);
         let mut network =
             Network::new(3, Settings { park_from: Some(0), ..Settings::new(1) }, function, store);
-        network.engines.iter_mut().for_each(|engine| engine.function_mut().use_format(format));
+        network.engines.iter_mut().for_each(|engine| engine.use_format(format));
         let mut sent = BTreeSet::new();
         let mut settle = |network: &mut Network<_>| {
             network.settle_with(|it| {
@@ -114,7 +114,7 @@ fn usual_changes_format_sample() {
         let store = move || Store::new(64, HashKey([1, 2]), Occupancy::new(for_stores.clone()));
         let function = || Middlebox::<Narrow>::new(plan.clone(), [1; 32]);
         let mut network = Network::new(2, Settings::new(1), function, store);
-        network.engines.iter_mut().for_each(|engine| engine.function_mut().use_format(format));
+        network.engines.iter_mut().for_each(|engine| engine.use_format(format));
         (0..2).for_each(|n| network.adopt(n, ShardId(0), &first_entry(&[0, 1])));
         let mut send = |side, packet: Vec<u8>| {
             network.advance(std::time::Duration::from_millis(7));

@@ -36,6 +36,7 @@ mod rig;
 mod rules;
 mod settings;
 mod sharding;
+mod sleep;
 mod taps;
 mod tcp_close;
 mod tcp_collisions;

@@ -128,7 +128,7 @@ fn no_flow_gives_way_in_an_outage_in_which_none_opens() {
     [0.05, 10.0].into_iter().for_each(|it| rig.wait(it));
     send(&mut rig);
     rig.wait(1000.0);
-    assert_eq!(rig.live_flows(), 64);
+    assert_eq!(rig.sleepers(), 64);
 }
 
 /// Each takes away routers or gives them back: all those of one side, or the one that leads to the subscriber.
@@ -222,10 +222,9 @@ fn an_idle_flow_to_a_shard_that_seems_stopped_lets_nobody_in_until_that_is_over(
 }
 
 #[test]
-#[should_panic = "it has expired with no time of service"]
-fn open_bug_an_outage_keeps_a_flow_when_it_returns_after_one_of_another_kind() {
+fn an_outage_keeps_a_flow_when_it_returns_after_one_of_another_kind() {
     let mut rig = Rig::new("");
-    rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
     for (lose, seconds) in [(LOSSES[0], 5), (LOSSES[1], 400), (LOSSES[0], 400)] {
         lose(&mut rig, true);
         wait_in_steps(&mut rig, seconds);
@@ -233,4 +232,5 @@ fn open_bug_an_outage_keeps_a_flow_when_it_returns_after_one_of_another_kind() {
         wait_in_steps(&mut rig, 1);
     }
     assert_eq!(rig.live_flows(), 1, "it has expired with no time of service");
+    assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
 }

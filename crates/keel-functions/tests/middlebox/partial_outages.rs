@@ -2,7 +2,7 @@
 
 use std::net::SocketAddrV4;
 
-use keel_state::{Cut, Format, NetworkFunction, ShardId, Side};
+use keel_state::{Cut, Format, ShardId, Side};
 
 use crate::rig::{Connection, PASS, Rig};
 use crate::wire::{CLIENT, SERVER, Tcp, udp};
@@ -31,7 +31,7 @@ fn a_lost_router_keeps_only_the_flows_that_lie_behind_it() {
         rig.pair.set_cuts(&[routes(side, &format!("{}/32", end.ip()))]);
         rig.wait(1000.0);
         rig.pair.set_cuts(&[]);
-        rig.wait(298.0);
+        [297.0, 1.0].into_iter().for_each(|it| rig.wait(it));
         rig.take_over();
         assert_eq!(rig.inbound(&udp(SERVER, external)).is_ok(), is_kept, "{side:?} {end}");
         rig.wait(3.0);
@@ -54,7 +54,7 @@ fn without_nat_a_flow_between_subscribers_is_kept_by_whatever_stops_the_other_on
         }
         rig.pair.set_cuts(std::slice::from_ref(&cut));
         rig.wait(1000.0);
-        assert_eq!(rig.live_flows(), kept, "{cut:?}");
+        assert_eq!(rig.sleepers(), kept, "{cut:?}");
     }
 }
 
@@ -68,7 +68,7 @@ fn so_it_does_with_an_owner_that_started_afterwards() {
         for cuts in [&[routes(side, &format!("{}/32", end.ip()))][..], &[]] {
             let now = rig.pair.now();
             rig.pair.owner_mut().set_cuts(now, cuts);
-            rig.wait(100.0);
+            [99.0, 1.0].into_iter().for_each(|it| rig.wait(it));
         }
         rig.take_over();
         rig.wait(198.0);
@@ -79,19 +79,37 @@ fn so_it_does_with_an_owner_that_started_afterwards() {
 }
 
 #[test]
-fn a_router_that_keeps_failing_or_stays_off_keeps_no_flow_for_ever() {
-    for (off_s, on_s, times) in [(100.0, 100.5, 3), (0.5, 100.0, 3), (13.0 * 86_400.0, 0.0, 1)] {
+fn a_router_that_keeps_failing_keeps_no_flow_open_for_ever() {
+    for off_s in [100.0, 0.5] {
         let mut rig = Rig::new("");
-        rig.outbound(&udp(CLIENT, SERVER)).unwrap();
-        for _ in 0..times {
+        let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        for _ in 0..3 {
             assert_eq!(rig.live_flows(), 1);
             rig.pair.set_cuts(&[routes(Side::Inside, "0.0.0.0/0")]);
             rig.wait(off_s);
             rig.pair.set_cuts(&[]);
-            rig.wait(on_s);
+            rig.wait(100.5);
         }
         assert_eq!(rig.live_flows(), 0, "{off_s}");
+        assert!(rig.inbound(&udp(SERVER, external)).is_err());
+        rig.wait(200.5);
+        assert_eq!(rig.sleepers(), 0, "{off_s}");
     }
+}
+
+#[test]
+fn a_router_that_stays_off_for_months_keeps_its_flows_and_wakes_none_that_slept_before() {
+    let mut rig = Rig::new("");
+    let ended = rig.outbound(&udp(port(1), SERVER)).unwrap();
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    rig.wait(302.0);
+    let live = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    rig.pair.set_cuts(&[Cut::Suspected, routes(Side::Inside, "0.0.0.0/0")]);
+    (0..60).for_each(|_| rig.wait(86_400.0));
+    rig.pair.set_cuts(&[]);
+    rig.wait(299.0);
+    assert_eq!([live, ended].map(|it| rig.inbound(&udp(SERVER, it)).is_ok()), [true, false]);
+    assert_eq!(rig.outbound(&udp(port(1), SERVER)), Ok(ended));
 }
 
 #[test]
@@ -134,8 +152,9 @@ fn a_flow_that_a_cut_has_kept_outlasts_an_outage_that_follows() {
     rig.wait(1000.0);
     rig.pair.set_cuts(&[]);
     crate::outages::go_without_routers(&mut rig, 1000.0);
+    assert!(rig.inbound(&udp(SERVER, external)).is_err());
     assert_eq!(rig.outbound(&udp(CLIENT, SERVER)), Ok(external));
-    assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
+    assert_eq!(rig.records()[0].packets(), 2);
 }
 
 fn dormant_connection() -> Connection {
@@ -178,8 +197,7 @@ fn a_flow_that_sends_a_piece_again_is_dormant_only_once_it_has_timed_out() {
         let mut tcp = Connection::established(
             "nat.mapping = 'endpoint-independent'\nnat.filtering = 'address-dependent'",
         );
-        tcp.rig.pair.owner_mut().function_mut().use_format(Format::of_runtime(format));
-        tcp.rig.pair.backup_mut().function_mut().use_format(Format::of_runtime(format));
+        tcp.rig.pair.use_format(Format::of_runtime(format));
         let external = tcp.rig.outbound(&Tcp::at(1_000_001).ack(5_000_001).between(CLIENT, SERVER)).unwrap();
         let call = |rig: &mut Rig, port| {
             rig.inbound(&Tcp::syn(0).between(SocketAddrV4::new(*SERVER.ip(), port), external)).ok()
@@ -205,8 +223,6 @@ fn a_mapping_lets_nobody_in_for_the_sake_of_dormant_flows() {
     for filtering in ["endpoint-independent", "address-dependent"] {
         let mut rig =
             Rig::new(&format!("nat.mapping = 'endpoint-independent'\nnat.filtering = '{filtering}'"));
-        rig.pair.owner_mut().function_mut().use_format(Format::of_runtime(15));
-        rig.pair.backup_mut().function_mut().use_format(Format::of_runtime(15));
         let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
         let callers = [SERVER, SocketAddrV4::new(*SERVER.ip(), 9999)];
         rig.pair.set_cuts(&[Cut::Suspected]);
@@ -231,7 +247,7 @@ fn dormant_flows_fill_no_quota_however_long_the_suspicion_lasts() {
             assert!(rig.outbound(&udp(port(number), SERVER)).is_ok(), "flow {number} with {limit}");
             rig.wait(20.0);
         }
-        assert!(rig.live_flows() > 25, "none is kept");
+        assert!(rig.live_flows() + rig.sleepers() > 25, "none is kept");
     }
 }
 
@@ -241,11 +257,10 @@ fn a_subscriber_that_needs_its_quota_gets_it_back_from_its_dormant_flows() {
         let mut rig = Rig::new(limit);
         (1..40).for_each(|number| _ = rig.outbound(&udp(port(number), SERVER)).unwrap());
         rig.pair.set_cuts(&[Cut::Suspected]);
-        (0..1000).for_each(|_| rig.wait(1.0));
-        assert_eq!(rig.live_flows(), 39);
+        rig.wait(1000.0);
+        assert_eq!(rig.sleepers(), 39);
         for number in 100..164 {
             assert!(rig.outbound(&udp(port(number), SERVER)).is_ok(), "flow {number} with {limit}");
-            rig.wait(0.3);
         }
     }
 }
@@ -258,34 +273,44 @@ fn a_shard_that_has_stopped_keeps_the_hairpins_to_it_and_no_other_flow() {
         rig.outcome(Side::Inside, &udp(port(1), external));
         rig.pair.set_cuts(&[Cut::Shards([ShardId(stopped)].into())]);
         rig.wait(1000.0);
-        assert_eq!(rig.live_flows(), kept);
+        assert_eq!(rig.sleepers(), kept);
     }
 }
 
 #[test]
-fn flows_whose_servers_went_on_into_a_cut_give_way_at_half_only_once_their_shard_grows() {
-    let (mut rig, server) = (Rig::new("subscribers.flow_limit = 64"), SocketAddrV4::new(*SERVER.ip(), 7000));
+fn flows_whose_servers_went_on_into_a_cut_give_way_only_to_flows_that_need_their_ports() {
+    let (mut rig, server) = (Rig::new("nat.block_limit = 1"), SocketAddrV4::new(*SERVER.ip(), 7000));
     let externals = Vec::from_iter((1..=48).map(|number| rig.outbound(&udp(port(number), server)).unwrap()));
     rig.pair.set_cuts(&[routes(Side::Inside, "0.0.0.0/0")]);
     rig.wait(10.0);
-    externals.iter().for_each(|&external| _ = rig.inbound(&udp(server, external)).unwrap());
+    externals[8..].iter().for_each(|&external| _ = rig.inbound(&udp(server, external)).unwrap());
     rig.wait(1000.0);
-    assert_eq!(rig.live_flows(), 48);
-    for number in 100..120 {
+    for (number, sleepers) in (100..136).zip([48; 16].into_iter().chain((28..48).rev())) {
         rig.outbound(&udp(port(number), server)).unwrap();
+        assert_eq!(rig.sleepers(), sleepers);
         rig.wait(1.0);
     }
-    assert_eq!(rig.live_flows(), 48);
+    rig.pair.set_cuts(&[]);
+    for (number, &external) in (1..).zip(&externals[..8]) {
+        assert_eq!(rig.inbound(&udp(server, external)), Ok(port(number)), "one that was silent gave way");
+    }
 }
 
 #[test]
-#[should_panic = "flows have expired in the cut"]
-fn open_bug_a_cut_keeps_the_flows_of_a_subscriber_that_is_near_its_quota() {
-    let mut rig = Rig::new("subscribers.flow_limit = 64");
-    (1..=60).for_each(|number| _ = rig.outbound(&udp(port(number), SERVER)).unwrap());
-    rig.pair.set_cuts(&[routes(Side::Inside, "0.0.0.0/0")]);
-    rig.wait(400.0);
-    assert_eq!(rig.live_flows(), 60, "flows have expired in the cut");
+fn a_cut_keeps_the_flows_of_a_subscriber_that_is_near_its_quota() {
+    for limit in ["subscribers.flow_limit = 64", "nat.block_limit = 1"] {
+        let mut rig = Rig::new(limit);
+        let externals =
+            Vec::from_iter((1..=64).map(|number| rig.outbound(&udp(port(number), SERVER)).unwrap()));
+        rig.pair.set_cuts(&[routes(Side::Inside, "0.0.0.0/0")]);
+        [400.0, 400.0].into_iter().for_each(|it| rig.wait(it));
+        assert_eq!(rig.sleepers(), 64, "flows have expired in the cut");
+        rig.pair.set_cuts(&[]);
+        for (number, external) in (1..).zip(externals) {
+            assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(port(number)));
+        }
+        assert!(rig.records().iter().all(|it| it.packets() == 2));
+    }
 }
 
 #[test]
@@ -301,7 +326,6 @@ fn an_open_port_is_not_kept_on_suspicion_before_the_upgrade_is_finished() {
 fn a_later_fault_wakes_no_dormant_flow_unless_it_is_a_partition() {
     for cut in [None, Some(routes(Side::Outside, "0.0.0.0/0")), Some(Cut::Partition)] {
         let mut rig = Rig::new("");
-        rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
         let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
         rig.pair.set_cuts(&[Cut::Suspected]);
         rig.wait(1000.0);
@@ -340,7 +364,7 @@ fn a_table_that_is_about_to_grow_is_not_taken_for_full() {
         let plan = Rig::new(larger).pair.owner().function().plan().clone();
         rig.pair.transact(ShardId(0), |function, _| function.set_plan(plan.clone()));
         rig.wait(1000.0);
-        assert_eq!(rig.live_flows(), 1, "{larger}");
+        assert_eq!(rig.sleepers(), 1, "{larger}");
     }
 }
 
@@ -349,7 +373,6 @@ fn callers_that_have_ended_keep_no_others_out() {
     let mut rig = Rig::new(
         "nat = { mapping = 'endpoint-independent', filtering = 'endpoint-independent', block_limit = 1 }",
     );
-    rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
     rig.pair.set_cuts(&[Cut::Suspected]);
     for caller in (1..100).map(|port| SocketAddrV4::new(*SERVER.ip(), 9000 + port)) {
         let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
@@ -369,7 +392,6 @@ fn outage(rig: &mut Rig, seconds: f64) {
 #[test]
 fn a_dormant_flows_port_rests_from_the_end_of_the_time_that_an_outage_gave_it() {
     let mut rig = Rig::new("nat.block_limit = 1");
-    rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
     let open = |rig: &mut Rig, first| {
         Vec::from_iter((first..first + 60).filter_map(|it| rig.outbound(&udp(port(it), SERVER)).ok()))
     };
@@ -386,12 +408,11 @@ fn a_dormant_flows_port_rests_from_the_end_of_the_time_that_an_outage_gave_it() 
 #[test]
 fn the_time_that_an_outage_gave_is_not_taken_for_a_packet_during_the_cut() {
     let mut rig = Rig::new("nat.block_limit = 1");
-    rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
     (100..148).for_each(|it| _ = rig.outbound(&udp(port(it), SERVER)).unwrap());
     rig.pair.set_cuts(&[Cut::Suspected]);
     outage(&mut rig, 5.0);
     (0..1300).for_each(|_| rig.wait(0.5));
-    assert_eq!(rig.live_flows(), 48);
+    assert_eq!(rig.sleepers(), 48);
 }
 
 #[test]
@@ -461,8 +482,7 @@ fn a_shorter_timeout_does_not_end_the_flows_that_an_outage_has_kept() {
 }
 
 #[test]
-#[should_panic = "it has lost the outage's time"]
-fn open_bug_a_shorter_timeout_takes_no_time_from_a_flow_that_is_not_yet_due() {
+fn a_shorter_timeout_takes_no_time_from_a_flow_that_is_not_yet_due() {
     assert!(outlasts_a_shorter_timeout(30.0), "it has lost the outage's time");
 }
 
@@ -490,8 +510,7 @@ fn a_flow_that_has_had_a_packet_since_gets_the_longer_timeout_after_an_outage() 
 }
 
 #[test]
-#[should_panic = "its far end is let in"]
-fn open_bug_a_longer_timeout_revives_no_flow_at_the_next_owner() {
+fn a_longer_timeout_revives_no_flow_at_the_next_owner() {
     let (mut rig, external) = idle_at_a_longer_timeout(|rig| outage(rig, 2.0));
     rig.pair.take_over();
     rig.wait(15.0);

@@ -193,6 +193,14 @@ impl<L: Layout> Rig<L> {
         of(self.pair.owner())
     }
 
+    /// How many flows a fault keeps beyond their timeouts, which must be the same on the backup.
+    pub fn sleepers(&self) -> usize {
+        let of = |engine| self.stores(engine).map(Store::sleepers).sum::<usize>();
+        let marked = self.records().into_iter().filter(Flow::is_asleep).count();
+        assert_eq!([of(self.pair.owner()), of(self.pair.backup())], [marked; 2]);
+        marked
+    }
+
     fn stores<'a>(
         &self,
         engine: &'a Engine<Middlebox<L>>,

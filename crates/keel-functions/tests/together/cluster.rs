@@ -9,7 +9,7 @@ use keel_functions::{
     Realm, Settings, Sinks, Wide,
 };
 use keel_state::testing::table_of;
-use keel_state::{Format, HashKey, NetworkFunction, ShardId, Side, Sizing, Slot, Store, Stores, TableSize};
+use keel_state::{Format, HashKey, ShardId, Side, Sizing, Slot, Store, Stores, TableSize};
 
 use crate::rig::{CALENDAR_MS, Rig};
 use crate::terms::Ends;
@@ -62,7 +62,7 @@ impl Cluster {
         let mut rig = Rig::with_stores(bounds, plan, tables.clone());
         rig.pair.set_sizing(sizing);
         rig.pair.lingers = true;
-        rig.pair.functions_mut().for_each(|it| it.use_format(format));
+        rig.pair.use_format(format);
         Self { rig, shards, tables, sizing }
     }
 

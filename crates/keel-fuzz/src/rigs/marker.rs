@@ -34,6 +34,10 @@ impl Record for Mark {
     fn deadline(&self) -> ShardTime {
         self.deadline
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.deadline = deadline;
+    }
 }
 
 /// Remembers the first byte of each packet for a second.

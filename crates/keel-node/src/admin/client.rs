@@ -350,6 +350,16 @@ impl Client {
         (Incident::gather(answers.into_iter().filter_map(history).collect()), silent)
     }
 
+    /// The faults whose time flows have got back, oldest first, as far as the nodes remember.
+    pub async fn credits(&self, summary: &Summary) -> Vec<super::Credited> {
+        let asked = summary.nodes.iter().map(|node| (node.name.as_str(), Request::Credits));
+        let seen = self.ask_each(summary, asked).await.into_values().flat_map(|answer| match answer {
+            Response::Credits(seen) => seen,
+            _ => Vec::new(),
+        });
+        super::Credited::gather(jiff::Timestamp::now(), seen.collect())
+    }
+
     /// Asks several nodes at once, and returns the answers by name. Those that `summary` found silent are not asked.
     pub(crate) async fn ask_each<'a>(
         &self,

@@ -58,6 +58,8 @@ pub enum Request {
         /// The format, which the cluster has in use.
         format: Format,
     },
+    /// The known faults whose time the node's shards have given back to their flows.
+    Credits,
 }
 
 /// The answer to the [`Request`] of the same name.
@@ -82,6 +84,7 @@ pub enum Response {
     Refused(String),
     /// `None` if the node does not use that format, does not own the shard, or has no word from its backups.
     Convert(Option<Converted>),
+    Credits(Vec<super::CreditSeen>),
 }
 
 /// A stretch of a shard's table in which no record of an earlier format was left.
@@ -450,13 +453,17 @@ mod tests {
 
     #[test]
     fn format_sample() {
-        keel_samples::check("requests", |_| {
-            [
+        keel_samples::check("requests", |format| {
+            let all = [
                 keel_samples::message::<crate::admin::Identity>("Identity"),
                 keel_samples::message::<Request>("Request"),
                 keel_samples::message::<Response>("Response"),
             ]
-            .concat()
+            .concat();
+            // A node of format 15 leaves that request unanswered.
+            all.split_inclusive('\n')
+                .filter(|line| format.runtime >= 16 || !line.contains(".Credits="))
+                .collect()
         });
     }
 }

@@ -3,6 +3,7 @@
 mod audit;
 mod client;
 mod connection;
+mod credits;
 mod detail;
 mod discovery;
 mod gather;
@@ -19,6 +20,7 @@ mod summary;
 pub use self::audit::{AuditEntry, Invocation};
 pub use self::client::{Client, FoundRecord};
 pub use self::connection::{Connection, Fault, Identity};
+pub use self::credits::{CreditSeen, Credited};
 pub(crate) use self::detail::{Detail, FEW};
 pub use self::incidents::{Incident, Outcome, Shards, Sighting, Steps, Witness};
 pub use self::messages::{

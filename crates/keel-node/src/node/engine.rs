@@ -6,13 +6,12 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use keel_state::{
-    Engine, Findings, Format, Liveness, Mark, NetworkFunction, Pass, Record, RecordKey, Report, ShardId,
-    Slot, Standing, Time,
+    Engine, Findings, Format, Liveness, Mark, Pass, Record, RecordKey, Report, ShardId, Slot, Standing, Time,
 };
 use twox_hash::XxHash3_64;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::admin::{Converted, FlowPage, ShardCopy, ShardFill};
+use crate::admin::{Converted, CreditSeen, FlowPage, ShardCopy, ShardFill};
 use crate::function::{Plan, RecordOf, Service};
 
 /// In a conversion, each of these is about a tenth of a millisecond's work.
@@ -35,6 +34,7 @@ pub(super) trait AnyEngine {
     fn commit_wait(&self, now: Time, shard: ShardId) -> Duration;
     fn held(&self) -> usize;
     fn unaccounted(&self, taken: u64, transmitted: u64) -> u64;
+    fn credits(&self, now: Time) -> Vec<CreditSeen>;
     /// The engine's and the function's.
     fn counters(&self) -> Vec<(String, u64)>;
     /// What it has of each shard.
@@ -111,6 +111,16 @@ impl<S: Service> AnyEngine for EngineOf<'_, S> {
         self.0.unaccounted(taken, transmitted)
     }
 
+    fn credits(&self, now: Time) -> Vec<CreditSeen> {
+        let seen = self.0.credits().map(|(at, shard, it)| CreditSeen {
+            shard,
+            kind: it.kind,
+            ago: now.since(at),
+            lost: it.lost,
+        });
+        seen.collect()
+    }
+
     fn counters(&self) -> Vec<(String, u64)> {
         let named = self.0.events().iter().chain(S::counters(self.0.function()));
         let named = named.chain([("packets_sent_to_exits", self.0.sent_to_exits())]);
@@ -156,19 +166,21 @@ impl<S: Service> AnyEngine for EngineOf<'_, S> {
 
     fn convert(&mut self, now: Time, shard: ShardId, from: Slot, format: Format) -> Option<Converted> {
         // The control thread's own word of this may still be on its way.
-        self.0.function_mut().use_format(format);
+        self.0.use_format(format);
         let arrangement = self.0.arrangement(shard)?;
         let (old, mut next) = {
             let mut records = self.0.store(shard)?.records_from(from);
+            let read = records.by_ref().take(READ_AT_ONCE);
             let old =
-                records.by_ref().take(READ_AT_ONCE).filter(|(_, record)| record.upgraded(format).is_some());
-            let old: Vec<_> = old.map(|(slot, _)| slot).take(CONVERTED_AT_ONCE).collect();
+                read.filter_map(|(slot, record)| Some((slot, self.0.upgraded(now, shard, record, format)?)));
+            let old: Vec<_> = old.take(CONVERTED_AT_ONCE).collect();
             (old, records.next().map(|(slot, _)| slot))
         };
         let mut records = 0;
-        for slot in old {
+        for (slot, new) in old {
             let written = self.0.transact(now, shard, |_, state| {
-                state.get(slot).upgraded(format).inspect(|new| state.update(slot, new));
+                state.get(slot);
+                state.update(slot, &new);
             });
             if written.is_none() {
                 next = Some(slot);

@@ -203,13 +203,12 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         fn origin_of_new_flow(&self, parsed: &F::Parsed) -> Option<Side>;
         fn ordinary_kind(&self, parsed: &F::Parsed) -> Option<usize>;
         fn idle_timeout(&self, record: &F::Record) -> Option<Timeout>;
-        fn timeout_changes(&self) -> u64;
-        fn earlier_idle_timeout(&self, record: &F::Record, changes: u64) -> Option<Timeout>;
         fn longest_idle_timeout(&self) -> Option<Timeout>;
         fn is_hit_by(&self, record: &F::Record, cut: &keel_state::Cut) -> bool;
-        fn fullness(&self, derived: &F::Derived, record: &F::Record, records: usize, vacancies: usize) -> f32;
+        fn may_sleep(&self, record: &F::Record) -> bool;
         fn is_short_of_room(&self, derived: &F::Derived, records: usize) -> bool;
-        fn with_dormancy(&self, record: &F::Record, since: Option<keel_state::ShardTime>) -> Option<F::Record>;
+        fn rescheduled(&self, record: &F::Record, deadline: keel_state::ShardTime, is_asleep: bool) -> F::Record;
+        fn outlasts_upgrade(&self, store: &keel_state::Store<F::Record, F::Derived>, record: &F::Record, format: keel_state::Format) -> bool;
         fn outlives_expiry(&self, record: &F::Record) -> bool;
     }
 }

@@ -1,10 +1,11 @@
 //! A scenario of its own: faults that keep shards from forwarding for longer than their flows' timeouts (rule 9).
 //!
 //! Some flows are kept alive by one end, which is silent for over half a timeout at a time, but never for a whole one of service. They must all keep their
-//! mappings. The rest are idle, and must expire although the faults never stop for as long as a timeout.
+//! mappings. The rest are idle, and must fall asleep although the faults never stop for as long as a timeout, and expire once they do.
 
 use std::net::SocketAddrV4;
 
+use keel_functions::Flow;
 use keel_state::{ShardId, Side, Slot};
 use rand::prelude::*;
 
@@ -115,10 +116,12 @@ impl World {
             self.take_routers((0..self.nodes.len()).collect(), 3 * SECOND / 2);
             self.talk_for(7 * SECOND / 2, &mut talkers)?;
         }
-        if let Some(idle) = idle.iter().find(|it| self.has_record_of(it)) {
-            let flow = self.rig.plain().judge.describe(self.rig.plain().hosts.inside(idle.conversation));
-            return broken(Promise::Recovery, format!("{flow} never expires"));
+        // In format 15 each outage starts the timeout again.
+        if self.format.runtime >= 16 {
+            self.expect_none(&idle, |it| !it.is_asleep(), "never falls asleep")?;
         }
+        self.talk_for(TIMEOUT - SECOND, &mut talkers)?;
+        self.expect_none(&idle, |_| true, "never expires")?;
         for talker in &talkers {
             let is_reached = self.gets_through(talker.conversation, Side::Outside)?;
             if !is_reached || self.rig.plain().hosts.external(talker.conversation) != Some(talker.external) {
@@ -242,10 +245,22 @@ impl World {
         self.setup.plan.shard_of_subscriber(*self.rig.plain().hosts.inside(talker.conversation).ip())
     }
 
-    fn has_record_of(&self, talker: &Talker) -> bool {
-        let (inside, shard) = (self.rig.plain().hosts.inside(talker.conversation), self.shard_of(talker));
-        let stores = self.nodes.iter().flat_map(|node| node.process.as_ref()?.store(shard));
-        stores.flat_map(|store| store.records_from(Slot(0))).any(|(_, record)| record.inside() == inside)
+    /// Fails if any copy has such a record of one of the `idle` flows.
+    fn expect_none(&self, idle: &[Talker], is_such: fn(&Flow) -> bool, what: &str) -> Verdict {
+        for talker in idle {
+            let (inside, shard) = (self.rig.plain().hosts.inside(talker.conversation), self.shard_of(talker));
+            let stores = self.nodes.iter().flat_map(|node| node.process.as_ref()?.store(shard));
+            if stores
+                .flat_map(|store| store.records_from(Slot(0)))
+                .any(|(_, it)| it.inside() == inside && is_such(it))
+            {
+                return broken(
+                    Promise::Recovery,
+                    format!("{} {what}", self.rig.plain().judge.describe(inside)),
+                );
+            }
+        }
+        Ok(())
     }
 
     fn report_lost(&self, talker: &Talker) -> Verdict {

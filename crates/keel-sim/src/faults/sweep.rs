@@ -20,11 +20,14 @@ const LISTENER: SocketAddrV4 = SocketAddrV4::new(FIRST_SUBSCRIBER, 999);
 const STREAMER: SocketAddrV4 = SocketAddrV4::new(*SERVER.ip(), 5004);
 
 impl World {
-    /// The owner's records that keep a port from others.
+    /// The owner's records that keep a port from others. That of a flow which sleeps lets no sweep in, and goes to any who needs it.
     fn holders_of_ports(&self) -> Vec<Flow> {
         let owner = self.etcd.contents.entries[0].as_ref().and_then(|entry| self.process(entry.owner));
         let stores = owner.and_then(|owner| owner.store(ShardId(0))).into_iter();
-        stores.flat_map(|it| it.records_from(Slot(0))).map(|(_, it)| *it).filter(Flow::holds_port).collect()
+        let records = Vec::from_iter(stores.flat_map(|it| it.records_from(Slot(0))).map(|(_, it)| *it));
+        let sleeps =
+            |port: &Flow| records.iter().any(|it| it.is_asleep() && it.external() == port.external());
+        records.iter().copied().filter(|it| it.holds_port() && !sleeps(it)).collect()
     }
 
     fn send_datagram(&mut self, side: Side, source: SocketAddrV4, destination: SocketAddrV4) {

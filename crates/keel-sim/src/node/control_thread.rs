@@ -140,13 +140,16 @@ impl World {
     fn note_rightful_cuts(&mut self, member: Member) {
         let cuts = &self.running(member).cuts;
         let [is_parted, suspects] = [Cut::Partition, Cut::Suspected].map(|it| cuts.contains(&it));
+        if cuts.iter().any(|it| matches!(it, Cut::Shards(_))) {
+            self.running(member).troubled_until = self.now;
+        }
         if !is_parted && !suspects {
             return;
         }
         let absences = self.timeline.silences.absences(self.now, member.node.index(), &self.nodes);
         let (now, process) = (self.now, self.running(member));
         if suspects && absences.len() >= 2 {
-            process.suspected_until = now;
+            process.troubled_until = now;
         }
         if is_parted && absences.len() >= 2 && absences.contains(&Absence::CutOff) {
             process.parted_until = now;
@@ -156,6 +159,9 @@ impl World {
     fn command(&mut self, member: Member, command: Command) {
         if let Command::Detour(detours) = &command {
             self.coverage.add(Situation::DetourUsed, detours.len() as u64);
+        }
+        if matches!(&command, Command::Adopt(_, entry) if entry.cause.is_failover()) {
+            self.running(member).troubled_until = self.now;
         }
         if let Command::Cuts(cuts) = &command {
             self.running(member).cuts.clone_from(cuts);

@@ -100,7 +100,7 @@ impl World {
             asked_etcd_at: 0,
             cuts: Vec::new(),
             parted_until: 0,
-            suspected_until: 0,
+            troubled_until: 0,
         });
         self.register(me);
         self.wake_at(member, None, Time::default());

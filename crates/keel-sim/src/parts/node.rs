@@ -77,7 +77,7 @@ pub struct Process {
     pub cuts: Vec<Cut>,
     /// Until when they have rightly been told of a partition whose far side is in the routes, and of the suspicion of one.
     pub parted_until: Nanos,
-    pub suspected_until: Nanos,
+    pub troubled_until: Nanos,
 }
 
 impl Node {

@@ -100,6 +100,10 @@ impl Record for Flow {
     fn deadline(&self) -> ShardTime {
         self.deadline
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.deadline = deadline;
+    }
 }
 
 /// Which ports are in use.

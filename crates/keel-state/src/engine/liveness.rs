@@ -13,7 +13,7 @@ use super::maintenance::IDLE_TURN;
 use super::{Engine, Role, Shard};
 use crate::log::Log;
 use crate::owner::IDLE_BATCH;
-use crate::{Cut, Event, NetworkFunction, Seq, ShardId, Time};
+use crate::{NetworkFunction, Seq, ShardId, Time};
 
 /// A wait for a commit that is longer than this is a stall, even if `hold` lets packets wait longer.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
@@ -43,9 +43,9 @@ pub(super) struct CommitWatch {
     newest: (Seq, Time),
     /// An owner times one batch at a time.
     timed: Option<Timed>,
-    /// Whether the one before took too long. It stands until another has been timed: a lightly loaded shard has nothing
+    /// How long the one before took. That stands until another has been timed: a lightly loaded shard has nothing
     /// unacknowledged for much of the time, however late its acknowledgements are.
-    was_late: bool,
+    last_wait: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -68,28 +68,12 @@ impl Timed {
 
 impl CommitWatch {
     /// Whether an owner's batches are acknowledged within `limit`.
-    fn is_in_time(&self, log: &Log, now: Time, limit: Duration) -> bool {
-        !self.was_late && self.timed.is_none_or(|timed| timed.wait(log, now) <= limit)
+    pub fn is_in_time(&self, log: &Log, now: Time, limit: Duration) -> bool {
+        self.last_wait <= limit && self.timed.is_none_or(|timed| timed.wait(log, now) <= limit)
     }
 }
 
 impl<F: NetworkFunction> Engine<F> {
-    /// Says whether the routers' packets can get to this node and back, directly or by way of peers. While they cannot, no flow
-    /// of its shards expires (rule 9).
-    pub fn set_routed(&mut self, is_routed: bool) {
-        self.is_routed = is_routed;
-    }
-
-    /// Says which faults keep some packets from this node's shards, from `now` on (rule 9).
-    pub fn set_cuts(&mut self, now: Time, cuts: &[Cut]) {
-        self.partial_outages.set(now, cuts);
-        for shard in &mut self.shards {
-            if let Role::Owner(owner) = &mut shard.role {
-                owner.note_cuts(now, &mut self.partial_outages, self.function.longest_idle_timeout());
-            }
-        }
-    }
-
     /// The state of every shard that this worker owns or backs up.
     pub fn liveness(&self, now: Time) -> impl Iterator<Item = Liveness> {
         let limit = self.longest_wait();
@@ -124,20 +108,6 @@ impl<F: NetworkFunction> Engine<F> {
         self.settings.hold.min(LONGEST_WAIT)
     }
 
-    /// Has an owner note whether its shard forwards, by the last [sample](Self::sample_commits).
-    pub(super) fn note_service(&mut self, now: Time, shard: ShardId) {
-        let limit = self.longest_wait();
-        if let Shard { role: Role::Owner(owner), commits, .. } = &mut self.shards[shard.index()] {
-            let serves = self.is_routed && commits.is_in_time(&owner.log, now, limit);
-            let longest = self.function.longest_idle_timeout();
-            owner.note_cuts(now, &mut self.partial_outages, longest);
-            owner.note_timeouts(now, self.function.timeout_changes());
-            owner.note_faults(commits.is_in_time(&owner.log, now, limit), self.is_routed);
-            let has_ended = owner.note_service(now, serves, longest);
-            self.events.add(Event::ShardOutages, has_ended.into());
-        }
-    }
-
     pub(super) fn sample_commits(&mut self, now: Time, shard: ShardId) {
         let limit = self.longest_wait();
         let Shard { role, commits, .. } = &mut self.shards[shard.index()];
@@ -153,18 +123,18 @@ impl<F: NetworkFunction> Engine<F> {
         if commits.newest.0 != log.last() {
             commits.newest = (log.last(), now);
         }
-        let was_late = match &mut commits.timed {
+        let wait = match &mut commits.timed {
             _ if !owns => None,
             Some(timed) if timed.is_waiting(log) => return timed.waited_until = now,
-            Some(timed) => Some(timed.wait(log, now) > limit),
+            Some(timed) => Some(timed.wait(log, now)),
             // A batch was both sealed and committed since the last sample.
-            None => (has_advanced && log.uncommitted() == 0).then_some(false),
+            None => (has_advanced && log.uncommitted() == 0).then_some(Duration::ZERO),
         };
-        if let Some(was_late) = was_late {
+        if let Some(wait) = wait {
             // One late batch may be the end of an outage, and an idle shard's backups would hear of the next only a second later.
-            log.is_late = was_late && (commits.was_late || log.is_late);
+            log.is_late = wait > limit && (commits.last_wait > limit || log.is_late);
         }
-        commits.was_late = owns && was_late.unwrap_or(commits.was_late);
+        commits.last_wait = if owns { wait.unwrap_or(commits.last_wait) } else { Duration::ZERO };
         let (batch, since) = commits.newest;
         commits.timed = (owns && log.uncommitted() > 0).then_some(Timed { batch, since, waited_until: now });
     }

@@ -95,9 +95,11 @@ impl<F: NetworkFunction> Engine<F> {
                     return;
                 };
                 owner.set_time(now);
+                let (paid, has_more_to_pay) = owner.walk(self.settings.log_bytes, &self.function);
+                self.events.add(Event::RecordsCredited, paid);
                 let (expired, more) = owner.expire(most, &mut self.maintenance.due, &mut self.function);
                 self.events.add(Event::RecordsExpired, expired);
-                more
+                more || has_more_to_pay
             }
             Role::Backup(backup) => backup.tend_timers(now, ALARMS_AT_ONCE, &mut self.maintenance.due),
             _ => false,

@@ -5,6 +5,7 @@ mod balance;
 mod burst;
 mod copying;
 mod custody;
+mod faults;
 mod inspect;
 mod liveness;
 mod maintenance;
@@ -17,6 +18,7 @@ mod rehearsal;
 mod resizing;
 mod roles;
 mod shares;
+mod upgrade;
 mod verify;
 pub(crate) mod way_out;
 
@@ -26,6 +28,7 @@ use keel_stages::Stage;
 
 use self::custody::Custody;
 pub use self::custody::Depot;
+use self::faults::Surroundings;
 pub use self::inspect::Progress;
 use self::liveness::CommitWatch;
 pub use self::liveness::Liveness;
@@ -45,14 +48,13 @@ use crate::log::Log;
 use crate::output::Context;
 use crate::owner::Owner;
 use crate::parking::Parking;
-use crate::partial_outages::PartialOutages;
 use crate::queue::PacketQueue;
 use crate::recovery::Recovery;
 use crate::replica::Replica;
 use crate::round_trip::RoundTrip;
 use crate::{
-    Derived, Epoch, Event, Member, NetworkFunction, NodeId, Output, Record, Settings, ShardId, ShardTime,
-    Sizing, Store, TableSize, Tally, Time, Transaction, WorkerNumber,
+    Derived, Epoch, Event, Format, Formats, Member, NetworkFunction, NodeId, Output, Record, Settings,
+    ShardId, ShardTime, Sizing, Store, TableSize, Tally, Time, Transaction, WorkerNumber,
 };
 
 /// Where an engine gets empty stores. Making and freeing one is slow, so a node has another thread do it.
@@ -152,9 +154,9 @@ pub struct Engine<F: NetworkFunction> {
     detours: Detours,
     parking: Parking,
     parks_for: Vec<NodeId>,
-    /// See [`set_routed`](Self::set_routed).
-    is_routed: bool,
-    partial_outages: PartialOutages,
+    surroundings: Surroundings,
+    /// The newest that every node can read.
+    pub(crate) format: Format,
     round_trip: RoundTrip,
     refusal: Refusal,
     maintenance: Maintenance,
@@ -201,8 +203,8 @@ impl<F: NetworkFunction> Engine<F> {
             detours: Detours::none(me),
             parking: Parking::new(me, &settings),
             parks_for: Vec::new(),
-            is_routed: true,
-            partial_outages: PartialOutages::default(),
+            surroundings: Surroundings::default(),
+            format: Formats::RUNTIME.oldest,
             round_trip: RoundTrip::default(),
             refusal: Refusal::default(),
             maintenance: Maintenance::default(),
@@ -334,10 +336,12 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
-    /// When a record of a shard that this worker owns is due, if no packet and no further outage comes.
+    /// When a record of a shard that this worker owns is due, if no packet and no further fault comes.
     pub fn due_at(&self, now: Time, shard: ShardId, record: &F::Record) -> Option<ShardTime> {
         let Role::Owner(owner) = &self.shards.get(shard.index())?.role else { return None };
-        Some(owner.log.outages.due_at(owner.log.clock.time(now), &self.function, record))
+        let (now, faults) = (owner.log.clock.time(now), owner.faults());
+        let due_at = || faults.due_at(now, &self.function, record, owner.store.slot_of(record));
+        Some(if faults.matter(now) { due_at() } else { record.deadline() })
     }
 
     /// How many packets wait for an acknowledgement, a verdict or a change of owner. It counts them one by one.

@@ -22,12 +22,13 @@ impl<F: NetworkFunction> Engine<F> {
         owner.set_time(now);
         owner.is_serving().then(|| {
             owner.admit(packet)?;
-            let (store, outages, now) = (&mut owner.store, &owner.log.outages, owner.log.clock.time(now));
+            let now = owner.log.clock.time(now);
+            let (store, faults) = owner.store_and_faults();
             let (changes, emitted) =
                 (&mut Changes::default(), &mut PacketQueue::new(self.settings.held_bytes));
             let result = run(
                 &self.function,
-                &mut Transaction { store, changes, emitted, shard, now, outages, vacated: None },
+                &mut Transaction { store, changes, emitted, shard, now, faults, vacated: None },
             );
             let is_refused = store.has_objected();
             store.take_back(&changes.bytes, 0);

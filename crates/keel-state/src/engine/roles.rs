@@ -87,6 +87,9 @@ impl<F: NetworkFunction> Engine<F> {
         if entry.epoch <= shard.epoch || !entry.is_well_formed() {
             return;
         }
+        if entry.cause.is_failover() {
+            self.note_failover(now);
+        }
         let has_custody = self.review_custody(id, entry);
         let shard = &mut self.shards[id.index()];
         let follows_on = entry.epoch == shard.epoch.next();
@@ -209,10 +212,17 @@ impl<F: NetworkFunction> Engine<F> {
             && let Role::Recovering(recovery) = std::mem::replace(&mut shard.role, Role::Bystander)
         {
             let term = Term { shard: id, epoch: shard.epoch };
-            let mut owner = Owner::new(recovery.replica, term, &recovery.entry, &self.settings, now);
-            owner.note_cuts(now, &mut self.partial_outages, self.function.longest_idle_timeout());
+            let mut owner = Owner::new(
+                recovery.replica,
+                term,
+                &recovery.entry,
+                &self.settings,
+                now,
+                &self.surroundings.cuts,
+            );
+            self.introduce(now, &mut owner);
             self.function.begin_owning(id);
-            shard.role = Role::Owner(Box::new(owner));
+            self.shards[id.index()].role = Role::Owner(Box::new(owner));
         }
     }
 

@@ -17,6 +17,8 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         while moved < most
             && self.has_room()
             && self.is_protected()
+            // A record that moved would be paid twice, or never.
+            && self.faults().debts.next_slot().is_none()
             && (self.log.uncommitted() as u64) < window / 2
             && self.store.used().records <= self.store.usable().records
             && let Some(slot) = self.store.next_record(from)

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::changes::{self, Changes};
+use crate::faults::Faults;
 use crate::log::Log;
 use crate::message::{BATCH_OVERHEAD, MOST_CHANGES, Term};
 use crate::queue::PacketQueue;
@@ -27,11 +28,13 @@ pub(super) struct Writer {
     pub sealed: usize,
     /// Transactions refused and not yet counted.
     pub refused: usize,
+    pub faults: Faults,
 }
 
 impl Writer {
-    pub fn new(message_bytes: usize) -> Self {
+    pub fn new(message_bytes: usize, faults: Faults) -> Self {
         Self {
+            faults,
             changes: Changes::default(),
             batch_bytes: (message_bytes - BATCH_OVERHEAD).min(MOST_CHANGES),
             emitted: PacketQueue::new(EMITTED_BYTES),
@@ -53,16 +56,41 @@ impl Writer {
         term: Term,
         run: impl FnOnce(&mut Transaction<'_, R, D>) -> T,
     ) -> Option<(T, Seq)> {
-        let before = self.lengths();
+        let mut before = self.lengths();
         let (changes, emitted) = (&mut self.changes, &mut self.emitted);
-        let (shard, now, outages) = (term.shard, self.time, &log.outages);
-        let result = run(&mut Transaction { store, changes, emitted, shard, now, outages, vacated: None });
+        let (shard, now, faults) = (term.shard, self.time, &self.faults);
+        let result = run(&mut Transaction { store, changes, emitted, shard, now, faults, vacated: None });
+        if !self.changes.steps.is_empty() {
+            before = self.seal_steps(before, store.has_objected(), log, term.epoch);
+        }
         if store.has_objected() || self.changes.len() - (before.0 + before.1) > MOST_CHANGES {
             self.refuse(before, store, log, term.epoch);
             return None;
         }
         self.seal_if_overfull(before, log, term.epoch);
         Some((result, log.last().next()))
+    }
+
+    /// Treats the [steps](Transaction::end_step) of a transaction that began at these lengths as transactions of their own, unless it
+    /// `is_refused`. Returns where the last begins.
+    #[cold]
+    #[inline(never)]
+    fn seal_steps(
+        &mut self,
+        mut before: (usize, usize),
+        is_refused: bool,
+        log: &mut Log,
+        epoch: Epoch,
+    ) -> (usize, usize) {
+        let mut sealed = (0, 0);
+        for end in std::mem::take(&mut self.changes.steps).into_iter().filter(|_| !is_refused) {
+            if end.0 + end.1 - (sealed.0 + sealed.1) > self.batch_bytes {
+                self.seal_first(before, log, epoch);
+                sealed = (sealed.0 + before.0, sealed.1 + before.1);
+            }
+            before = (end.0 - sealed.0, end.1 - sealed.1);
+        }
+        before
     }
 
     /// The batch ends `before` a transaction, never inside it. One that no datagram can take has a batch to itself, which goes in pieces.

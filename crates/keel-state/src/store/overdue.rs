@@ -2,11 +2,8 @@
 //!
 //! They are listed only when a function asks, and nothing is written. So this needs no room in the log, which expiry may be waiting for.
 
-use std::collections::BTreeSet;
-
 use super::Store;
-use crate::outages::GRACE_MS;
-use crate::transaction::is_overdue;
+use crate::time::GRACE_MS;
 use crate::{Derived, Record, ShardTime, Slot};
 
 /// How long one list serves. With the grace, it is how late a record may be found.
@@ -21,39 +18,24 @@ pub(super) struct Overdue {
     by_group: Vec<(u64, Slot)>,
     /// Whether more were due than could be read.
     is_cut_short: bool,
-    /// Those that may be [suspended](crate::Vitality::Suspended). Their alarms have been set again, and they bear no mark.
-    suspended: BTreeSet<Slot>,
 }
 
 impl<R: Record, D: Derived<R>> Store<R, D> {
-    /// Has a record listed though it has had its turn.
-    pub(crate) fn note_suspended(&mut self, slot: Slot) {
-        if self.overdue.suspended.len() < MOST_READ {
-            self.overdue.suspended.insert(slot);
-        }
-    }
-
-    pub(crate) fn forget_suspended(&mut self) {
-        self.overdue.suspended.clear();
-    }
-
     /// Lists the overdue records that have a group, unless the last list is still fresh. Returns whether it has them all.
     pub(crate) fn list_overdue(&mut self, now: ShardTime, group_of: impl Fn(&R) -> Option<u64>) -> bool {
         if self.overdue.listed_at.is_some_and(|at| now.0.wrapping_sub(at.0) < FRESH_MS) {
             return !self.overdue.is_cut_short;
         }
-        let mut suspended = std::mem::take(&mut self.overdue.suspended);
-        suspended.retain(|&slot| self.get(slot).is_some_and(|it| now.millis_since(it.deadline()) >= 0));
-        let mut due = Vec::from_iter(suspended.iter().copied());
+        let mut due = Vec::new();
         self.timers.for_each_due(now.minus_millis(GRACE_MS), &mut |slot| {
             due.extend((due.len() < MOST_READ).then_some(slot));
         });
         let is_cut_short = due.len() >= MOST_READ;
-        let group_at = |slot| self.get(slot).filter(|&it| is_overdue(it, now)).and_then(&group_of);
+        let group_at = |slot| self.get(slot).filter(|it| now.is_past(it.deadline())).and_then(&group_of);
         let mut by_group: Vec<_> = due.into_iter().filter_map(|slot| Some((group_at(slot)?, slot))).collect();
         by_group.sort_unstable();
         by_group.dedup();
-        self.overdue = Overdue { listed_at: Some(now), by_group, is_cut_short, suspended };
+        self.overdue = Overdue { listed_at: Some(now), by_group, is_cut_short };
         !is_cut_short
     }
 

@@ -28,6 +28,10 @@ impl Record for Item {
     fn deadline(&self) -> ShardTime {
         self.deadline
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.deadline = deadline;
+    }
 }
 
 fn find(store: &Store<Item, ()>, name: u32) -> Option<Slot> {

@@ -134,6 +134,7 @@ impl<F: NetworkFunction> Network<F> {
     ) -> Self {
         let engine = |n| {
             let mut engine = Engine::new(member(n), settings, function(), stores.clone());
+            engine.format = crate::Formats::RUNTIME.newest;
             engine.park_for((0..nodes).map(|n| member(n).node).collect());
             engine
         };
@@ -228,7 +229,7 @@ impl<F: NetworkFunction> Network<F> {
         if self.down.contains(&n) {
             return;
         }
-        if leap.as_millis() > crate::outages::GRACE_MS.into() {
+        if leap.as_millis() > crate::time::GRACE_MS.into() {
             self.engines[n].assume_running(leap);
         }
         let emitted_before = self.emitted.len();

@@ -135,6 +135,25 @@ impl<F: NetworkFunction> Pair<F> {
         self.network.engines.iter_mut().for_each(|engine| engine.set_cuts(self.network.now, cuts));
     }
 
+    /// Tells every engine which format the cluster uses.
+    pub fn use_format(&mut self, format: crate::Format) {
+        self.network.engines.iter_mut().for_each(|engine| engine.use_format(format));
+    }
+
+    /// Has the cluster use the newest format, and converts every record.
+    pub fn finish_upgrade(&mut self) {
+        let format = crate::Formats::RUNTIME.newest;
+        self.use_format(format);
+        for shard in (0..self.shards).map(ShardId) {
+            let records = self.owner().store(shard).expect("it is the owner").records_from(crate::Slot(0));
+            let upgraded =
+                |(slot, record)| Some((slot, self.owner().upgraded(self.now(), shard, record, format)?));
+            for (slot, record) in Vec::from_iter(records.filter_map(upgraded)) {
+                self.transact(shard, |_, state| state.update(slot, &record));
+            }
+        }
+    }
+
     /// The time on every engine.
     pub fn now(&self) -> Time {
         self.network.now

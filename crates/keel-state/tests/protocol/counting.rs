@@ -29,6 +29,10 @@ impl Record for Count {
     fn deadline(&self) -> ShardTime {
         self.deadline
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.deadline = deadline;
+    }
 }
 
 /// The part of a [`NetworkFunction`] that every one with [`Count`]s has alike.

@@ -32,6 +32,10 @@ impl Record for Lease {
     fn deadline(&self) -> ShardTime {
         self.deadline
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.deadline = deadline;
+    }
 }
 
 /// A packet is a flow's number and the seconds that the flow is to last, and it leaves with the flow's count in place of

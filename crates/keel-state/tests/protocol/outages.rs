@@ -11,7 +11,7 @@ use crate::counting::{Count, Counting, IDLE, SHARD, reads_counting_packets};
 const IDLE_S: u64 = IDLE.as_secs();
 const STEP: Duration = Duration::from_millis(10);
 
-/// Counts as usual, but says what its timeout is, and drops a packet whose record is overdue.
+/// Counts as usual, but says what its timeout is, and lets its records sleep. A packet from outside prolongs none, and finds only one that is live.
 struct Patient;
 
 impl NetworkFunction for Patient {
@@ -24,8 +24,9 @@ impl NetworkFunction for Patient {
         found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, Refused> {
+        let least = if parsed.0 == Side::Inside { Vitality::Asleep } else { Vitality::Live };
         match found.map(|slot| state.get(slot)) {
-            Some(record) if state.is_overdue(&record) => Err(Refused::Malformed),
+            Some(record) if state.vitality(self, &record) < least => Err(Refused::Malformed),
             _ => Counting.process(state, parsed, found, packet),
         }
     }
@@ -36,6 +37,10 @@ impl NetworkFunction for Patient {
 
     fn longest_idle_timeout(&self) -> Option<Timeout> {
         Some(IDLE.into())
+    }
+
+    fn may_sleep(&self, _: &Count) -> bool {
+        true
     }
 
     fn is_hit_by(&self, _: &Count, cut: &Cut) -> bool {
@@ -66,7 +71,15 @@ impl Shard {
 
     /// The count that a packet of the flow leaves with, if it does.
     fn count(&mut self, flow: u32) -> Option<u8> {
-        self.network.inject(self.entry.owner.node.index(), Side::Inside, [flow, 0].as_bytes());
+        self.send(Side::Inside, flow)
+    }
+
+    fn lets_far_end_in(&mut self, flow: u32) -> bool {
+        self.send(Side::Outside, flow).is_some_and(|count| count > 0)
+    }
+
+    fn send(&mut self, side: Side, flow: u32) -> Option<u8> {
+        self.network.inject(self.entry.owner.node.index(), side, [flow, 0].as_bytes());
         self.network.settle();
         self.network.emitted.pop().map(|(_, _, packet)| packet[4])
     }
@@ -98,32 +111,37 @@ impl Shard {
         self.network.down = vec![owner];
         self.run_with(300, |_| true);
         self.network.down.clear();
-        self.entry = Entry { past: Vec::new(), ..next_entry(&self.entry, &[backup, 3 - owner - backup]) };
+        let next = next_entry(&self.entry, &[backup, 3 - owner - backup]);
+        self.entry = Entry { past: Vec::new(), cause: Cause::Takeover, ..next };
         (0..3).for_each(|node| self.network.adopt(node, SHARD, &self.entry));
     }
 
-    /// Flow 1 is found by its next packet, which comes after most of a timeout. Flow 2 expires when that is over.
+    /// Both flows let their far ends in for most of so many `seconds`, and flow 1 then has a packet. Flow 2 lets none in when they are
+    /// over, and is gone within a timeout of the last fault.
     fn expect_grace(mut self, seconds: u64) {
         self.run(seconds - 1);
+        assert_eq!([1, 2].map(|flow| self.lets_far_end_in(flow)), [true; 2]);
         assert_eq!((self.count(1), self.flows()), (Some(2), vec![1, 2]));
         self.run(3);
+        assert_eq!([1, 2].map(|flow| self.lets_far_end_in(flow)), [true, false]);
+        self.run(IDLE_S - seconds);
         assert_eq!(self.flows(), [1]);
     }
 }
 
 #[test]
-#[should_panic = "after 13 days"]
-fn open_bug_an_outage_of_two_weeks_keeps_the_flows() {
-    for days in [12, 13] {
+fn an_outage_of_weeks_keeps_the_flows() {
+    for (days, has_backup) in [12, 13, 30, 60].into_iter().flat_map(|days| [(days, true), (days, false)]) {
         let mut shard = Shard::new();
-        shard.owner().set_routed(false);
+        shard.owner().set_routed(!has_backup);
+        shard.network.down = if has_backup { vec![] } else { vec![1] };
         for _ in 0..days {
             shard.run(1);
             shard.network.advance(Duration::from_hours(24));
         }
         shard.owner().set_routed(true);
-        shard.run(1);
-        assert_eq!(shard.count(1), Some(2), "after {days} days");
+        shard.network.down.clear();
+        shard.expect_grace(IDLE_S);
     }
 }
 
@@ -199,6 +217,7 @@ fn no_flow_expires_early_if_the_owners_clock_stood_still_while_the_backup_was_pa
     shard.network.settle_with(|message| message.to == 1);
     shard.fail_over();
     shard.run_with(1000 * IDLE_S - 310, |_| true);
+    assert!(shard.lets_far_end_in(1));
     assert_eq!(shard.count(1), Some(3));
 }
 
@@ -249,6 +268,7 @@ fn no_flow_expires_in_a_break_of_under_a_second() {
     shard.run_with(200, |_| true);
     shard.owner().set_routed(true);
     shard.run_with(20, |_| true);
+    assert!(shard.lets_far_end_in(1));
     assert_eq!(shard.count(1), Some(2), "it expired in the break");
 }
 
@@ -258,18 +278,23 @@ fn nor_in_a_failover_after_which_an_idle_one_is_under_a_second_late() {
     shard.run_with(4950, |_| true);
     shard.fail_over();
     shard.run_with(20, |_| true);
+    assert!(shard.lets_far_end_in(1));
     assert_eq!(shard.count(1), Some(2));
     shard.run_with(730, |_| true);
+    assert!(!shard.lets_far_end_in(2));
+    shard.run(IDLE_S - 1);
+    assert_eq!(shard.count(1), Some(3));
+    shard.run(1);
     assert_eq!(shard.flows(), [1]);
 }
 
 /// The keepalive is due five seconds before the timeout, and its sender does not try again.
 #[test]
-#[should_panic = "it expired for want of that packet"]
-fn open_bug_a_flow_whose_only_keepalive_is_lost_in_a_failover_goes_on() {
+fn a_flow_whose_only_keepalive_is_lost_in_a_failover_goes_on() {
     let mut shard = Shard::new();
     shard.fail_over();
     shard.run(IDLE_S - 5);
+    assert!(!shard.lets_far_end_in(1));
     assert_eq!(shard.count(1), Some(2), "it expired for want of that packet");
 }
 
@@ -281,6 +306,7 @@ fn failovers_that_follow_each_other_closely_are_an_outage() {
         shard.run_with(200, |_| true);
     }
     shard.run(IDLE_S / 10);
+    assert!(shard.lets_far_end_in(1));
     assert_eq!(shard.count(1), Some(2));
     shard.run(IDLE_S - 1);
     assert_eq!(shard.flows(), [1]);
@@ -307,7 +333,7 @@ fn an_owner_that_never_saw_a_cut_keeps_the_flows_that_it_hit() {
     for cut in
         [Cut::Partition, Cut::Suspected, Cut::Shards([ShardId(3)].into()), Cut::Routes(Side::Inside, many)]
     {
-        let mut shard = Shard::new();
+        let (mut shard, is_known) = (Shard::new(), cut != Cut::Suspected);
         for (cuts, seconds) in [(&[cut][..], 2 * IDLE_S), (&[], 1)] {
             let now = shard.network.now;
             shard.owner().set_cuts(now, cuts);
@@ -317,7 +343,12 @@ fn an_owner_that_never_saw_a_cut_keeps_the_flows_that_it_hit() {
             shard.run(5);
             shard.fail_over();
         }
-        shard.expect_grace(IDLE_S - 12);
+        if is_known {
+            shard.expect_grace(IDLE_S - 12);
+        } else {
+            shard.run(IDLE_S - 13);
+            assert_eq!((shard.lets_far_end_in(1), shard.count(1)), (false, Some(2)));
+        }
     }
 }
 
@@ -350,7 +381,7 @@ fn such_a_flow_has_a_whole_timeout_after_the_next_outage() {
     shard.run(IDLE_S / 2);
     shard.run_unrouted(2);
     shard.run(IDLE_S - 1);
-    assert_eq!(shard.flows(), [1]);
+    assert_eq!([1, 2].map(|flow| shard.lets_far_end_in(flow)), [true, false]);
     shard.run(2);
     assert_eq!(shard.flows(), []);
 }
@@ -425,4 +456,37 @@ fn a_flow_that_opens_after_an_outage_has_only_its_timeout() {
     shard.count(3);
     shard.run(IDLE_S + 1);
     assert_eq!(shard.flows(), []);
+}
+
+/// A crowded virtual machine does so. Its packets wait for less than they may.
+#[test]
+fn an_owner_that_stutters_gives_no_flow_more_time() {
+    let mut shard = Shard::new();
+    for _ in 0..50 {
+        shard.network.down = vec![0];
+        shard.run_with(120, |message| message.to != 0);
+        shard.network.down.clear();
+        shard.run_with(20, |_| true);
+    }
+    assert!(!shard.lets_far_end_in(1));
+    assert_eq!(shard.owner().events().get(Event::ShardOutages), 0);
+}
+
+/// Each stop is too short to lose a packet by itself, but the one that is in the gate goes stale.
+#[test]
+fn an_owner_that_keeps_dropping_stale_packets_has_an_outage() {
+    let mut shard = Shard::new();
+    for _ in 0..40 {
+        shard.network.inject(0, Side::Outside, [9u32, 0].as_bytes());
+        shard.network.down = vec![0];
+        let batches = std::mem::take(&mut shard.network.in_flight);
+        shard.run_with(200, |_| true);
+        shard.network.down.clear();
+        shard.network.now = shard.network.now + STEP;
+        batches.iter().for_each(|it| shard.network.deliver(it));
+        shard.network.settle();
+        shard.run_with(20, |_| true);
+    }
+    assert_eq!(shard.owner().events().get(Event::DropStale), 40);
+    assert!(shard.lets_far_end_in(1));
 }

@@ -34,6 +34,10 @@ impl Record for Lease {
     fn deadline(&self) -> ShardTime {
         self.deadline
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.deadline = deadline;
+    }
 }
 
 #[derive(Clone, Default)]

@@ -68,6 +68,10 @@ impl Record for WideFlow {
     fn deadline(&self) -> ShardTime {
         self.deadline
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.deadline = deadline;
+    }
 }
 
 /// It leaves with its flow's count and label. One that comes with a label gives it to the flow.

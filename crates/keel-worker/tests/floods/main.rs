@@ -46,6 +46,10 @@ impl Record for Unused {
     fn deadline(&self) -> ShardTime {
         self.1
     }
+
+    fn set_deadline(&mut self, deadline: ShardTime) {
+        self.1 = deadline;
+    }
 }
 
 /// A packet is its subscriber, and when it was sent.

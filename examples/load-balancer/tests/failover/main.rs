@@ -3,6 +3,7 @@
 mod health;
 mod host;
 mod rig;
+mod sleep;
 
 use load_balancer::Dropped;
 use rig::Rig;

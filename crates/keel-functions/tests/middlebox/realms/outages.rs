@@ -15,7 +15,7 @@ fn a_softwire_lies_behind_the_route_to_its_tunnel_and_a_numbered_realm_behind_th
         rig.pair.set_cuts(&[routes(Side::Inside, lost)]);
         rig.wait(1000.0);
         let is_behind = matches!(realm, Realm::Softwire(_)) == lost.contains(':');
-        assert_eq!(rig.live_flows(), usize::from(is_behind), "{realm}, {lost}");
+        assert_eq!(rig.sleepers(), usize::from(is_behind), "{realm}, {lost}");
     }
 }
 
@@ -25,5 +25,5 @@ fn a_server_lies_behind_its_outside_router_though_a_realm_has_its_address() {
     rig.send(Side::Inside, &udp("10.0.0.1:2000".parse().unwrap(), CLIENT)).unwrap();
     rig.pair.set_cuts(&[routes(Side::Outside, "100.64.0.0/10")]);
     rig.wait(1000.0);
-    assert_eq!(rig.live_flows(), 1);
+    assert_eq!(rig.sleepers(), 1);
 }

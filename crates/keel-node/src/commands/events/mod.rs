@@ -7,10 +7,11 @@ mod tests;
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
+use keel_state::FaultKind;
 
 pub(super) use self::minor::sum_up;
 use self::minor::{counted, interval};
-use crate::admin::{Client, Detail, Incident, Outcome, Shards, Steps};
+use crate::admin::{Client, Credited, Detail, Incident, Outcome, Shards, Steps};
 use crate::config::Config;
 use crate::process::block_on;
 
@@ -34,7 +35,7 @@ pub struct Events {
 impl Events {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
-        let (incidents, silent) = block_on(async {
+        let (incidents, credits, silent) = block_on(async {
             let client = Client::find(config).await?;
             let summary = client.summary().await;
             let (incidents, silent) = client.incidents(&summary).await;
@@ -42,16 +43,23 @@ impl Events {
                 silent.len() < summary.nodes.len(),
                 "no node answers, and only running nodes remember failures; read their logs"
             );
-            Ok((incidents, silent))
+            Ok((incidents, client.credits(&summary).await, silent))
         })?;
-        Ok(self.print(&mut io::stdout().lock(), &incidents, &silent)?)
+        Ok(self.print(&mut io::stdout().lock(), &incidents, &credits, &silent)?)
     }
 
-    fn print(&self, out: &mut impl Write, incidents: &[Incident], silent: &[String]) -> io::Result<()> {
+    fn print(
+        &self,
+        out: &mut impl Write,
+        incidents: &[Incident],
+        credits: &[Credited],
+        silent: &[String],
+    ) -> io::Result<()> {
+        let credits = &credits[credits.len().saturating_sub(self.most())..];
         let (newest, detail) = (self.newest(incidents), Detail::full_if(self.all));
         if self.json {
             let left_out = incidents.len() - newest.len();
-            let document = serde_json::json!({ "events": newest, "left_out": left_out, "not_asked": silent });
+            let document = serde_json::json!({ "events": newest, "left_out": left_out, "credits": credits, "not_asked": silent });
             return writeln!(out, "{document:#}");
         }
         if incidents.is_empty() {
@@ -73,6 +81,7 @@ impl Events {
             sum_up(incidents).iter().try_for_each(|line| writeln!(out, "{line}"))?;
             writeln!(out, "`keel events --all` tells every event.")?;
         }
+        credits.iter().try_for_each(|it| writeln!(out, "{}", credit(it)))?;
         if !silent.is_empty() {
             let silent = detail.sorted_list(silent.iter().map(String::as_str));
             writeln!(out, "warning: {silent} did not answer, and may have seen more")?;
@@ -80,9 +89,14 @@ impl Events {
         Ok(())
     }
 
+    /// How many of each kind are shown.
+    fn most(&self) -> usize {
+        self.last.unwrap_or(if self.all { usize::MAX } else { SHOWN })
+    }
+
     /// Failovers and the other events are counted apart, so that no number of suspicions can push a failover out.
     fn newest<'a>(&self, incidents: &'a [Incident]) -> Vec<&'a Incident> {
-        let most = self.last.unwrap_or(if self.all { usize::MAX } else { SHOWN });
+        let most = self.most();
         let (mut failovers, mut others) = (0, 0);
         let is_among_newest = |incident: &&Incident| {
             let seen = if incident.is_failover { &mut failovers } else { &mut others };
@@ -108,6 +122,18 @@ fn tell(out: &mut impl Write, incident: &Incident, detail: Detail) -> io::Result
     writeln!(out, "  {}", consequence(*outcome, steps, shards))?;
     kept_copies(shards).try_for_each(|sentence| writeln!(out, "  {sentence}"))?;
     writeln!(out)
+}
+
+fn credit(Credited { kind, ended, lost_ms, shards, .. }: &Credited) -> String {
+    let fault = match kind {
+        FaultKind::Stop => "an outage",
+        FaultKind::InsideRoutes => "a lost inside router",
+        FaultKind::OutsideRoutes => "a lost outside router",
+        FaultKind::Hairpins => "an outage of their hairpins' other shards",
+        FaultKind::Partition | FaultKind::Suspected => "a partition",
+    };
+    let (shards, lost) = (counted(shards.len(), "shard"), interval(*lost_ms as f64));
+    format!("{ended:.3}  Flows of {shards} got back the time of {fault}, which lasted {lost}.")
 }
 
 /// An incident in one line.

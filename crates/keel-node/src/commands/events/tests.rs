@@ -41,7 +41,7 @@ fn busy_day() -> Vec<Incident> {
 
 fn printed(events: &Events, incidents: &[Incident]) -> String {
     let mut out = Vec::new();
-    events.print(&mut out, incidents, &[]).unwrap();
+    events.print(&mut out, incidents, &[], &[]).unwrap();
     String::from_utf8(out).unwrap()
 }
 
@@ -89,4 +89,32 @@ fn it_says_when_older_failovers_are_left_out() {
     let text = printed(&Events { last: Some(1), ..PLAIN }, &busy_day());
     assert!(text.contains("n12 failed") && !text.contains("n11 failed"), "{text}");
     assert!(text.contains("2 failovers, of which the newest 1 are above"), "{text}");
+}
+
+#[test]
+fn shards_that_made_up_for_one_fault_share_a_line() {
+    use std::time::Duration;
+
+    let seen = |shard, kind, ago_ms, lost_ms| crate::admin::CreditSeen {
+        shard: keel_state::ShardId(shard),
+        kind,
+        ago: Duration::from_millis(ago_ms),
+        lost: Duration::from_millis(lost_ms),
+    };
+    let (stop, router) = (keel_state::FaultKind::Stop, keel_state::FaultKind::InsideRoutes);
+    let seen = vec![
+        seen(1, stop, 2000, 1500),
+        seen(2, stop, 9800, 3000),
+        seen(1, router, 9900, 4000),
+        seen(1, stop, 10_000, 2000),
+    ];
+    let credits = crate::admin::Credited::gather("2027-01-01T00:00:10Z".parse().unwrap(), seen);
+    assert_eq!(
+        Vec::from_iter(credits.iter().map(super::credit)),
+        [
+            "2027-01-01T00:00:00.000Z  Flows of 2 shards got back the time of an outage, which lasted 3.0 s.",
+            "2027-01-01T00:00:00.100Z  Flows of 1 shard got back the time of a lost inside router, which lasted 4.0 s.",
+            "2027-01-01T00:00:08.000Z  Flows of 1 shard got back the time of an outage, which lasted 1.5 s.",
+        ]
+    );
 }

@@ -80,6 +80,7 @@ impl Responder for Introspection {
             }
             Request::Policy => Response::Policy(policy::text(self.plan.get().policy())),
             Request::History => Response::History(self.inspect_control_thread(ControlThread::history).await?),
+            Request::Credits => Response::Credits(self.credits().await?),
             Request::Verify(shards) => Response::Verify(self.verify(shards).await?),
             Request::Findings => Response::Findings(self.findings().await?),
             Request::Recall => Response::Recall(Box::new(self.recollection().await?)),
@@ -100,6 +101,14 @@ impl Responder for Introspection {
 impl Introspection {
     pub async fn view(&self) -> Option<NodeView> {
         self.inspect_control_thread(ControlThread::view).await
+    }
+
+    async fn credits(&self) -> Option<Vec<crate::admin::CreditSeen>> {
+        let mut credits = Vec::new();
+        for worker in 0..self.workers.len() {
+            credits.extend(self.drive(worker, |engine, now| engine.credits(now)).await?);
+        }
+        Some(credits)
     }
 
     pub async fn status(&self) -> Option<NodeStatus> {

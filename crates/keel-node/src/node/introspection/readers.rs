@@ -32,6 +32,7 @@ impl Introspection {
             | Request::Policy
             | Request::Recall
             | Request::History
+            | Request::Credits
             | Request::Record(_) => Access::Read,
             _ => Access::Change,
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use keel_cluster::Registration;
-use keel_state::{Depot, Engine, Entry, Member, NetworkFunction, ShardId};
+use keel_state::{Depot, Engine, Entry, Member, ShardId};
 
 use super::{Command, Ends, Siblings, Worker};
 use crate::config::Config;
@@ -42,7 +42,7 @@ impl<S: Service> LoneWorker<S> {
         let mut worker =
             Worker::<S>::new(config, me, 0, ends, Spares::start(config, TableKind::of::<S>(), 1)?);
         S::set_infrastructure(worker.core.engine.function_mut(), &config.infrastructure());
-        worker.core.engine.function_mut().use_format(config.plan.formats().newest);
+        worker.core.engine.use_format(config.plan.formats().newest);
         Ok(Self { worker, mail })
     }
 

@@ -417,7 +417,7 @@ impl Judge {
         (version.at + least - least / 1000).saturating_sub(timeline.jumped() - version.jumped)
     }
 
-    /// The latest. A flow whose shard may have had an outage has a whole timeout from its end. A mere suspicion counts only for its subscriber.
+    /// The latest. A flow whose shard may have had an outage has a whole timeout from its end. A break or a mere suspicion counts only for its subscriber.
     fn gone_by(&self, version: &Version, from: Side, scene: &Scene<'_>) -> Nanos {
         version.at.max(self.service.unbroken_since(version.shard, from, scene))
             + version.flow.timeout(&self.timeouts).1

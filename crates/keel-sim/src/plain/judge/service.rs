@@ -34,7 +34,7 @@ struct Stretch {
     breaks: Nanos,
     /// Whether it has since been seen not to serve.
     is_interrupted: bool,
-    /// By side: until when a cut may have kept packets from any of its owners.
+    /// By side: until when a fault may have kept packets from any of its owners. For the inside, any break or failover counts.
     cut_until: [Nanos; 2],
 }
 
@@ -82,13 +82,13 @@ impl Service {
             jumped: scene.timeline.jumped(),
             breaks: 0,
             is_interrupted: false,
-            cut_until: [process.parted_until.max(process.suspected_until), process.parted_until],
+            cut_until: [process.parted_until.max(process.troubled_until), process.parted_until],
         };
         let epoch = scene.adopted[&shard].epoch;
         let Some((&then, last)) = self.0.get(&shard).and_then(|it| it.range(..=epoch).next_back()) else {
             return fresh;
         };
-        let cut_until = [0, 1].map(|side| fresh.cut_until[side].max(last.cut_until[side]));
+        let mut cut_until = [0, 1].map(|side| fresh.cut_until[side].max(last.cut_until[side]));
         let gap = scene.now - last.seen_at + fresh.jumped - last.jumped;
         let breaks = if then < epoch && scene.timeline.is_deposed(shard, last.owner, then) {
             last.breaks + takeover_from(last, scene)
@@ -99,6 +99,9 @@ impl Service {
         } else {
             last.breaks.saturating_sub(gap / SERVICE_FOR_BREAK)
         };
+        if breaks > last.breaks {
+            cut_until[Side::Inside as usize] = scene.now;
+        }
         match breaks < SHORTEST_OUTAGE {
             true => Stretch { began_at: last.began_at, breaks, cut_until, ..fresh },
             false if gap >= TURN + SHORTEST_OUTAGE + IDLE_TURN => Stretch { cut_until, ..fresh },

@@ -1,4 +1,4 @@
-//! The flows that share a port and are [dormant](Flow::has_lapsed), counted so that it is known where any other is left.
+//! The flows that share a port and [sleep](Flow::is_asleep), counted so that it is known where any other is left.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -8,9 +8,9 @@ use crate::Flow;
 
 /// By the protocol, the external end and the remote address of each mapping or permit that counts them.
 #[derive(Default)]
-pub(crate) struct Dormant(BTreeMap<(u8, SocketAddrV4, Ipv4Addr), u32>);
+pub(crate) struct Sleeping(BTreeMap<(u8, SocketAddrV4, Ipv4Addr), u32>);
 
-impl Dormant {
+impl Sleeping {
     /// How many such flows a mapping or a permit has.
     pub fn of(&self, record: &Flow) -> u64 {
         let key = (record.protocol_number(), record.external(), *record.remote().ip());

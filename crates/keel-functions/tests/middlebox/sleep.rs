@@ -1,0 +1,320 @@
+//! Flows that a fault keeps beyond their timeouts: how they wake, and how new flows take their room (rule 9). Each test tries every kind of flow.
+
+use std::net::{Ipv6Addr, SocketAddrV6};
+
+use keel_functions::{DropReason, FlowEvent, Realm, Wide};
+use keel_state::{Cut, Format, Side};
+
+use crate::ipv6::packets as v6;
+use crate::nat64::embedded;
+use crate::partial_outages::routes;
+use crate::realms::{self, with_realms};
+use crate::rig::{Connection, PASS, Rig};
+use crate::wire::{self, CLIENT, SERVER, Tcp, subscriber, udp};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Nat44,
+    SharedPort,
+    Firewall,
+    Ipv6,
+    Nat64,
+    DsLite,
+    Realm,
+}
+
+const TRANSLATED: [Kind; 5] = [Kind::Nat44, Kind::SharedPort, Kind::Nat64, Kind::DsLite, Kind::Realm];
+const ALL: [Kind; 7] =
+    [Kind::Nat44, Kind::SharedPort, Kind::Firewall, Kind::Ipv6, Kind::Nat64, Kind::DsLite, Kind::Realm];
+
+struct Scene {
+    rig: Rig<Wide>,
+    kind: Kind,
+}
+
+impl Kind {
+    fn settings(self, changes: &str) -> String {
+        let own = match self {
+            Self::Firewall => return format!("nat.enabled = false\n{changes}"),
+            Self::SharedPort => "nat.mapping = 'endpoint-independent'\nnat.filtering = 'address-dependent'",
+            _ => "",
+        };
+        with_realms(&format!("ipv6.nat64.prefixes = ['2001:db8:64::/96']\n{own}\n{changes}"))
+    }
+}
+
+impl Scene {
+    fn new(kind: Kind, changes: &str) -> Self {
+        Self { rig: Rig::in_layout(1, &kind.settings(changes)), kind }
+    }
+
+    /// Subscriber `n` sends from a `port`. Returns the answer that the server would send.
+    fn send(&mut self, n: u8, port: u16) -> Result<Vec<u8>, DropReason> {
+        let (home, plain) = (v6::home(n, 0, port), udp(subscriber(n.into(), port), SERVER));
+        let packet = match self.kind {
+            Kind::Nat44 | Kind::SharedPort | Kind::Firewall => plain,
+            Kind::Ipv6 => v6::udp(home, v6::SERVER),
+            Kind::Nat64 => v6::udp(home, embedded(SERVER)),
+            Kind::DsLite => realms::from(Realm::Softwire(*home.ip()), &plain),
+            Kind::Realm => realms::from(Realm::Numbered(300), &plain),
+        };
+        let left = self.rig.send(Side::Inside, &packet)?;
+        if self.kind != Kind::Ipv6 {
+            return Ok(udp(SERVER, wire::ends(&left).0));
+        }
+        let source = Ipv6Addr::from(<[u8; 16]>::try_from(&left[8..24]).unwrap());
+        Ok(v6::udp(v6::SERVER, SocketAddrV6::new(source, port, 0, 0)))
+    }
+
+    fn lets_in(&mut self, answer: &[u8]) -> bool {
+        self.rig.send(Side::Outside, answer).is_ok()
+    }
+
+    /// Two nodes die, and stay dead until every flow has slept through its port's rest.
+    fn fall_asleep(&mut self) {
+        let flows = self.rig.live_flows();
+        self.rig.pair.set_cuts(&[Cut::Suspected]);
+        [301.0, 125.0].into_iter().for_each(|it| self.rig.wait(it));
+        assert_eq!((self.rig.live_flows(), self.rig.sleepers()), (0, flows), "{:?}", self.kind);
+    }
+}
+
+#[test]
+fn a_flow_whose_keepalive_is_lost_in_a_short_fault_sleeps_for_one_timeout_after_it() {
+    for kind in ALL {
+        let mut it = Scene::new(kind, "");
+        let [woken, left] = [1, 2].map(|port| it.send(1, port).unwrap());
+        it.rig.wait(290.0);
+        it.rig.pair.set_cuts(&[routes(Side::Inside, "10.0.0.0/8")]);
+        it.rig.pair.set_cuts(&[]);
+        [11.0, 288.0].into_iter().for_each(|seconds| it.rig.wait(seconds));
+        assert_eq!((it.rig.sleepers(), it.lets_in(&woken), it.lets_in(&left)), (2, false, false), "{kind:?}");
+        assert_eq!(it.send(1, 1), Ok(woken.clone()));
+        assert!(it.lets_in(&woken));
+        it.rig.wait(2.0);
+        let flows =
+            Vec::from_iter(it.rig.records().into_iter().filter(|it| it.is_flow()).map(|it| it.packets()));
+        assert_eq!(flows, [3], "{kind:?}: the other's port has had its rest");
+    }
+}
+
+#[test]
+fn a_sleeper_wakes_only_by_todays_rules() {
+    for kind in ALL {
+        let mut it = Scene::new(kind, "");
+        let answers = [1, 2].map(|port| it.send(1, port).unwrap());
+        it.fall_asleep();
+        assert_eq!(it.send(1, 1).as_ref(), Ok(&answers[0]));
+        it.rig.apply(&kind.settings("firewall.rules = [{ action = 'drop' }]"));
+        assert_eq!([1, 2].map(|port| it.send(1, port).err()), [None, Some(DropReason::Rule)], "{kind:?}");
+        assert_eq!(answers.each_ref().map(|answer| it.lets_in(answer)), [true, false], "{kind:?}");
+    }
+}
+
+#[test]
+fn none_wakes_by_rules_that_are_known_to_be_replaced() {
+    let mut it = Scene::new(Kind::Nat44, "");
+    it.send(1, 1).unwrap();
+    it.fall_asleep();
+    it.rig.pair.owner_mut().function_mut().require_policy(9);
+    assert_eq!(it.send(1, 1), Err(DropReason::OldPolicy));
+}
+
+#[test]
+fn rejudge_and_kill_reach_a_sleeper_so_that_no_partition_brings_it_back() {
+    for (kind, is_killed) in ALL.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        let mut it = Scene::new(kind, "");
+        let answer = it.send(1, 1).unwrap();
+        it.fall_asleep();
+        if is_killed {
+            it.rig.end_flows(|flow| flow.state_name() == "asleep");
+        } else {
+            it.rig.apply(&kind.settings("firewall.rules = [{ action = 'drop' }]"));
+            assert_eq!(it.rig.rejudge(), 1);
+        }
+        it.rig.pair.set_cuts(&[Cut::Partition]);
+        assert_eq!((it.rig.sleepers(), it.lets_in(&answer)), (0, false), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_flow_that_wakes_is_in_the_log_of_flows() {
+    for kind in TRANSLATED {
+        let mut it = Scene::new(
+            kind,
+            "log.directory = 'unused'\nlog.collector = 'unused:4739'\nsubscribers.log_flows = true",
+        );
+        let logged = |it: &mut Scene| {
+            let reports = it.rig.pair.take_reports();
+            Vec::from_iter(reports.iter().filter_map(|(_, it)| Some(FlowEvent::from_report(it)?.flow())))
+        };
+        it.send(1, 1).unwrap();
+        let opened = logged(&mut it);
+        it.fall_asleep();
+        logged(&mut it);
+        (0..2).for_each(|_| _ = it.send(1, 1).unwrap());
+        assert_eq!((opened.len(), logged(&mut it)), (1, opened), "{kind:?}");
+    }
+}
+
+#[test]
+fn sleepers_fill_no_quota_of_flows_and_need_a_place_in_it_to_wake() {
+    for kind in ALL {
+        let mut it = Scene::new(kind, "subscribers.flow_limit = 32");
+        (1..=32).for_each(|port| _ = it.send(1, port).unwrap());
+        it.fall_asleep();
+        (101..132).chain([1]).for_each(|port| _ = it.send(1, port).unwrap());
+        assert_eq!(
+            [2, 132].map(|port| it.send(1, port)),
+            [Err(DropReason::Quota), Err(DropReason::Quota)],
+            "{kind:?}"
+        );
+        assert_eq!(it.rig.sleepers(), 31);
+    }
+}
+
+/// Fills what `limit` leaves with flows, and lets them sleep. Then as many other flows open at once, and no more.
+fn expect_room_to_change_hands(
+    kind: Kind,
+    limit: &str,
+    old: fn(u16) -> (u8, u16),
+    new: fn(u16) -> (u8, u16),
+) {
+    let fill = |it: &mut Scene, flow: fn(u16) -> (u8, u16)| {
+        (0..).map(flow).take_while(|&(n, port)| it.send(n, port).is_ok()).count()
+    };
+    let mut it = Scene::new(kind, limit);
+    let room = fill(&mut it, old);
+    assert!(room > 1, "{kind:?} with {limit}");
+    it.fall_asleep();
+    it.rig.take_over();
+    assert_eq!(fill(&mut it, new), room, "{kind:?} with {limit}");
+    assert_eq!((it.rig.live_flows(), it.rig.sleepers()), (room, 0));
+}
+
+#[test]
+fn a_burst_takes_its_subscribers_ports_from_sleepers_at_once() {
+    for kind in TRANSLATED {
+        expect_room_to_change_hands(kind, "nat.block_limit = 2", |it| (1, 1 + it), |it| (1, 1000 + it));
+    }
+}
+
+/// A block has more sleepers than one transaction could end.
+#[test]
+fn so_it_takes_other_subscribers_blocks() {
+    let limit = "nat.first_port = 64512\nnat.port_block = 256\nsubscribers.new_flows_per_s = 1000\nlog.directory = 'unused'";
+    for kind in TRANSLATED {
+        expect_room_to_change_hands(
+            kind,
+            limit,
+            |it| ((it / 256) as u8, 1 + it),
+            |it| (9 + (it / 256) as u8, 1 + it),
+        );
+    }
+}
+
+#[test]
+fn and_their_records_and_entries() {
+    for kind in ALL {
+        expect_room_to_change_hands(kind, "flows.max = 96", |it| (it as u8, 1), |it| (100 + it as u8, 1));
+        expect_room_to_change_hands(
+            kind,
+            "subscribers.max = 8",
+            |it| ((it / 3) as u8, 1 + it),
+            |it| (9 + (it / 3) as u8, 1 + it),
+        );
+    }
+}
+
+#[test]
+fn no_sleeper_gives_way_to_a_flow_that_is_refused_anyway_or_has_other_room() {
+    for kind in TRANSLATED {
+        let mut it = Scene::new(kind, "nat.block_limit = 1\nsubscribers.flow_limit = 40");
+        (1..=20).for_each(|port| _ = it.send(1, port).unwrap());
+        it.fall_asleep();
+        let opened = (100..200).filter(|&port| it.send(1, port).is_ok()).count();
+        assert_eq!((opened, it.rig.sleepers()), (40, 20), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_sleepers_port_goes_to_no_other_flow_before_its_rest_is_over() {
+    for kind in TRANSLATED {
+        let mut it = Scene::new(kind, "nat.block_limit = 1");
+        (1..=64).for_each(|port| _ = it.send(1, port).unwrap());
+        it.rig.pair.set_cuts(&[Cut::Suspected]);
+        [301.0, 119.0].into_iter().for_each(|seconds| it.rig.wait(seconds));
+        assert_eq!((it.send(1, 100), it.rig.sleepers()), (Err(DropReason::Quota), 64), "{kind:?}");
+        it.rig.wait(1.5);
+        assert!(it.send(1, 100).is_ok());
+        assert_eq!(it.rig.sleepers(), 63);
+    }
+}
+
+#[test]
+fn a_shared_port_rests_from_the_end_of_its_last_flow_though_a_sleeper_outlasts_that() {
+    let mut rig = Rig::new("nat = { mapping = 'endpoint-independent', port_block = 1, block_limit = 1 }");
+    rig.open(CLIENT).unwrap();
+    rig.wait(200.0);
+    rig.outbound(&udp(CLIENT, wire::with_port(SERVER, 9))).unwrap();
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    [101.0, 150.0].into_iter().for_each(|it| rig.wait(it));
+    rig.end_flows(|it| !it.is_asleep());
+    for (seconds, is_free) in [(119.0, false), (2.0, true)] {
+        rig.wait(seconds);
+        assert_eq!(rig.open(wire::with_port(CLIENT, 1)).is_ok(), is_free);
+    }
+}
+
+#[test]
+fn no_sleeper_keeps_a_retired_address() {
+    let mut rig = Rig::new("");
+    rig.open(CLIENT).unwrap();
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    rig.wait(1000.0);
+    rig.apply("nat.pool = ['198.18.0.2']");
+    rig.wait(6.0);
+    assert_eq!(rig.records(), []);
+}
+
+#[test]
+fn a_syn_begins_a_new_connection_in_place_of_a_sleeping_one() {
+    let mut tcp = Connection::established("");
+    tcp.rig.pair.set_cuts(&[Cut::Suspected]);
+    tcp.rig.wait(10_000.0);
+    assert_eq!(tcp.client(Tcp::syn(900_000_000)), PASS);
+    assert!(tcp.server(Tcp::at(5_000_001).ack(1_000_001).data(1)).is_err());
+}
+
+/// In format 15 no bit tells a deadline that a fault has moved.
+#[test]
+fn flows_from_before_an_upgrade_get_a_whole_timeout_during_it_and_after() {
+    for is_finished in [false, true] {
+        let mut rig = Rig::new("");
+        rig.pair.use_format(Format::of_runtime(15));
+        let externals = [1, 2].map(|port| {
+            rig.wait(0.001);
+            rig.open(subscriber(1, port)).unwrap()
+        });
+        rig.wait(250.0);
+        if is_finished {
+            rig.pair.finish_upgrade();
+        }
+        rig.pair.set_cuts(&[routes(Side::Inside, "0.0.0.0/0")]);
+        rig.wait(2.0);
+        rig.take_over();
+        rig.pair.set_cuts(&[]);
+        rig.wait(299.0);
+        assert!(externals.iter().all(|&it| rig.inbound(&udp(SERVER, it)).is_ok()), "{is_finished}");
+    }
+}
+
+#[test]
+fn a_sleeper_that_wakes_to_a_shorter_timeout_ends_by_that() {
+    let mut tcp = Connection::established("timeouts.tcp_transitory_s = 1");
+    tcp.rig.pair.set_cuts(&[Cut::Suspected]);
+    tcp.rig.wait(10_000.0);
+    assert_eq!(tcp.client(Tcp::rst(1_000_001)), PASS);
+    tcp.rig.wait(2.0);
+    assert_eq!(tcp.state(), "resting");
+}

@@ -1,0 +1,378 @@
+//! What an owner knows of the faults that may have kept packets from its records, and what those get for it (rule 9).
+//!
+//! A fault is a *stop* of the whole shard, or a [`Cut`]. One of a second or more is *known*, and shorter ones [add up](streak).
+//!
+//! - When a known fault ends, the shard has a [`debt`]. The owner pays it by moving deadlines, through the log, and forgets the fault.
+//! - While a fault is in force, and for a timeout after any, however short or doubtful, a record that is due *sleeps* in place of expiring.
+//!
+//! The owner tells the copies a few times a second what the next would need, in its [`notes`]. That may be lost. To a new owner the time since
+//! the last notes is a stop, so it can only keep records longer.
+
+mod debt;
+mod notes;
+mod notes_15;
+mod streak;
+
+use std::time::Duration;
+
+use self::debt::{DAY_MS, Debt, Debts, Fault, OLDEST_FAULT_MS};
+pub use self::notes::FaultKind;
+pub(crate) use self::notes::Notes;
+use self::streak::Streak;
+use crate::time::GRACE_MS;
+use crate::{Cut, Format, NetworkFunction, Record, SHORTEST_OUTAGE, ShardTime, Slot, Timeout};
+
+/// A fault is seen up to so long after it has begun. While there is room, no record expires sooner after its deadline.
+pub(crate) const NOTICE_MS: u32 = 300;
+/// How often the copies are told. With the time that a takeover may take, it is well within the shortest outage.
+const TOLD_EVERY_MS: u32 = 250;
+/// A partition is confirmed up to so long after the suspicion of it has ended.
+const CONFIRMED_WITHIN_MS: u32 = 3000;
+const KNOWN_MS: u32 = SHORTEST_OUTAGE.as_millis() as u32;
+
+/// What a record is still good for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Vitality {
+    /// Nothing. It waits for its turn to expire.
+    Overdue,
+    /// Its time is up, but a fault may have lost the packet that would have kept it. The end that is trusted may wake it.
+    /// It should let in no other.
+    Asleep,
+    /// The same, but it was live when a fault began that is still in force. It is live again once that is over.
+    Owed,
+    /// Its deadline has not passed, or is about to be moved.
+    Live,
+}
+
+/// How a shard has fared since its last turn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Service {
+    #[default]
+    Whole,
+    /// It serves, but packets have gone stale.
+    Lossy,
+    /// It has had another owner, or none.
+    Inherited,
+    /// No packet can leave.
+    Stalled,
+    /// It has no way to the routers. Those may be sending all the same.
+    Unrouted,
+}
+
+/// A known fault that has ended, and whose time the records of a shard get back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Credit {
+    /// Which records it may have hit.
+    pub kind: FaultKind,
+    /// For how long.
+    pub lost: Duration,
+}
+
+/// A cut that is in force, or not yet forgotten.
+#[derive(Clone, Debug)]
+struct Watched {
+    cut: Cut,
+    /// Set while it is in force.
+    since: Option<ShardTime>,
+    earlier: Option<Streak>,
+}
+
+impl Watched {
+    /// All that it comes to if it ends `now`.
+    fn streak(&self, now: ShardTime) -> Option<Streak> {
+        let Some(since) = self.since else { return self.earlier };
+        Some(Streak::of(self.earlier, since, now.age_of(since), now))
+    }
+
+    fn in_force(&self, now: ShardTime) -> Option<Fault> {
+        self.since.and(self.streak(now)).map(|it| fault(Some(self.cut.clone()), it))
+    }
+}
+
+fn fault(cut: Option<Cut>, streak: Streak) -> Fault {
+    Fault::new(cut, streak.since.minus_millis(NOTICE_MS), streak.lost_ms)
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Faults {
+    /// When the shard was last seen to serve.
+    served_at: ShardTime,
+    /// As of the last turn.
+    service: Service,
+    /// For so long packets wait for a worker that does not run, and are only late.
+    hold_ms: u32,
+    breaks: Option<Streak>,
+    cuts: Vec<Watched>,
+    /// When the last fault of any kind ended, for as long as that can keep a record.
+    troubled_at: Option<ShardTime>,
+    pub debts: Debts,
+    /// Whether the cluster uses format 16. Before that, any deadline may seem to be credited.
+    pub has_format_16: bool,
+    /// The faults that have become debts since they were last taken.
+    pub credits: Vec<Credit>,
+}
+
+impl Faults {
+    /// For an owner that begins at `now` with its predecessor's `notes`, on a worker that sees these `cuts`.
+    /// The shard may have been stopped for longer than its clock shows, by the `doubt`.
+    pub fn inherit(notes: &Notes, now: ShardTime, cuts: &[Cut], doubt: Duration, hold: Duration) -> Self {
+        let mut faults = Self { hold_ms: hold.as_millis() as u32, ..notes.read(now, cuts) };
+        faults.served_at = faults.served_at.minus_millis(doubt.min(ShardTime::MAX_SPAN).as_millis() as u32);
+        faults.service = Service::Inherited;
+        faults
+    }
+
+    /// Takes the time since the notes to have been service, if it is no more than their age. A planned handover loses no packet.
+    pub fn note_handover(&mut self, now: ShardTime) {
+        if self.gap_ms(now) <= TOLD_EVERY_MS + GRACE_MS {
+            (self.served_at, self.service) = (now, Service::Whole);
+        }
+    }
+
+    #[inline]
+    pub fn use_format(&mut self, format: Format) {
+        self.has_format_16 = format.runtime >= 16;
+    }
+
+    /// Whether the copies, which have these `notes`, are due for new ones. They soon hear that debts are paid, so as not to pay them again.
+    #[inline]
+    pub fn has_news(&self, notes: &Notes) -> bool {
+        let least_ms = if notes.has_debts && self.debts.is_empty() { 1 } else { TOLD_EVERY_MS };
+        self.served_at.0.wrapping_sub(notes.served_at.0) >= least_ms
+    }
+
+    /// Notes a fault that may have lost a packet of any record, and has not stopped this shard.
+    pub fn note_trouble(&mut self, now: ShardTime) {
+        self.troubled_at = Some(now);
+    }
+
+    /// Whether a moment that was so long `ago` lies in the time since the shard last served.
+    pub fn has_missed(&self, now: ShardTime, ago: Duration) -> bool {
+        ago.as_millis() <= self.gap_ms(now).into()
+    }
+
+    /// Notes which cuts are in force from `now` on.
+    pub fn note_cuts(&mut self, now: ShardTime, cuts: &[Cut]) {
+        // One that is new may have begun at any time while no owner was looking.
+        let was_looking =
+            matches!(self.service, Service::Stalled | Service::Unrouted) || self.gap_ms(now) <= GRACE_MS;
+        let since = if was_looking { now } else { now.minus_millis(self.gap_ms(now).min(OLDEST_FAULT_MS)) };
+        let mut ended = Vec::new();
+        for cut in cuts {
+            let at = self.cuts.iter().position(|it| it.cut == *cut).unwrap_or_else(|| {
+                self.cuts.push(Watched { cut: cut.clone(), since: None, earlier: None });
+                self.cuts.len() - 1
+            });
+            if self.cuts[at].since.is_none() {
+                self.cuts[at].since = Some(since);
+                ended.extend((*cut == Cut::Partition).then(|| self.confirm_partition(now)));
+            }
+        }
+        for watched in self.cuts.iter_mut().filter(|it| it.since.is_some() && !cuts.contains(&it.cut)) {
+            let streak = watched.streak(now).expect("it was in force");
+            watched.earlier = match watched.cut {
+                Cut::Suspected => Some(Streak { settled_at: now.plus_millis(CONFIRMED_WITHIN_MS), ..streak }),
+                _ if streak.is_known(now) => {
+                    ended.push(fault(Some(watched.cut.clone()), streak));
+                    None
+                }
+                _ => Some(streak),
+            };
+            (watched.since, self.troubled_at) = (None, Some(now));
+        }
+        self.owe(now, ended);
+    }
+
+    /// A partition is often known only as it ends, and never before it has lasted for a second. It began with the suspicion of it.
+    fn confirm_partition(&mut self, now: ShardTime) -> Fault {
+        let suspicion = self.cuts.iter_mut().find(|it| it.cut == Cut::Suspected).and_then(|it| {
+            let since = it.streak(now)?.since;
+            (it.since, it.earlier) = (it.since.map(|_| now), None);
+            Some(since)
+        });
+        let lost_ms = suspicion.map_or(0, |since| now.age_of(since)).max(KNOWN_MS);
+        Fault::new(Some(Cut::Partition), now.minus_millis(lost_ms + NOTICE_MS), lost_ms)
+    }
+
+    /// Notes the shard's `service` at its turn. No record's timeout is over `longest`, and there is none if no record has any.
+    #[inline]
+    pub fn note_service(&mut self, now: ShardTime, service: Service, longest: Option<Timeout>) {
+        match longest {
+            Some(_) if service == Service::Whole && !self.matter(now) => self.served_at = now,
+            Some(longest) => self.note_faulty_service(now, service, longest),
+            None => {
+                (self.served_at, self.service) = (now, Service::Whole);
+                (self.breaks, self.troubled_at) = (None, None);
+                self.debts.forget();
+                self.credits.clear();
+                self.age_cuts(now);
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn note_faulty_service(&mut self, now: ShardTime, service: Service, longest: Timeout) {
+        self.age_cuts(now);
+        if matches!(service, Service::Stalled | Service::Unrouted) {
+            if self.gap_ms(now) > OLDEST_FAULT_MS {
+                self.served_at = now.minus_millis(OLDEST_FAULT_MS);
+            }
+            self.service = service;
+            return;
+        }
+        if self.service == Service::Whole {
+            self.service = service;
+        }
+        let stop = self.stop(now);
+        (self.served_at, self.service) = (now, Service::Whole);
+        if let Some(stop) = stop {
+            self.troubled_at = Some(now);
+            self.breaks = Some(stop).filter(|it| !it.is_known(now));
+            self.owe(now, Vec::from_iter(stop.is_known(now).then(|| fault(None, stop))));
+        }
+        self.breaks.take_if(|it| it.is_settled(now));
+        self.troubled_at.take_if(|at| now.age_of(*at) > longest.millis().saturating_add(NOTICE_MS));
+    }
+
+    fn age_cuts(&mut self, now: ShardTime) {
+        self.cuts.retain_mut(|it| {
+            if it.since.is_some_and(|since| now.age_of(since) > OLDEST_FAULT_MS) {
+                (it.since, it.earlier) = (Some(now.minus_millis(OLDEST_FAULT_MS)), None);
+            }
+            it.since.is_some() || it.earlier.is_some_and(|it| !it.is_settled(now))
+        });
+    }
+
+    fn owe(&mut self, now: ShardTime, ended: Vec<Fault>) {
+        if ended.is_empty() {
+            return;
+        }
+        let credit = |it: &Fault| Credit {
+            kind: FaultKind::of(it.cut.as_ref()),
+            lost: Duration::from_millis(it.lost_ms.into()),
+        };
+        self.credits.extend(ended.iter().map(credit));
+        let others = self.in_force(now).filter(|it| it.lost_ms >= KNOWN_MS && it.cut != Some(Cut::Suspected));
+        self.debts.add(Debt { ended, others: others.collect(), end: now });
+    }
+
+    /// For tests, whose clocks leap: takes a shard that was serving to have gone on for `passed`.
+    pub fn assume_service(&mut self, passed: Duration) {
+        if matches!(self.service, Service::Whole | Service::Inherited) {
+            self.served_at = self.served_at.plus_millis(passed.as_millis() as u32);
+        }
+    }
+
+    /// The time since the shard last served. A new owner's clock is a little behind the last one's, so a small step back is none.
+    #[inline]
+    fn gap_ms(&self, now: ShardTime) -> u32 {
+        let gap_ms = now.millis_since(self.served_at);
+        if (-(KNOWN_MS as i32)..0).contains(&gap_ms) { 0 } else { gap_ms.unsigned_abs() }
+    }
+
+    /// What the shard's stops come to, if there has been one since it last served. Turns are much closer than the grace.
+    fn stop(&self, now: ShardTime) -> Option<Streak> {
+        let gap_ms = self.gap_ms(now);
+        let lost_ms = match self.service {
+            _ if gap_ms >= KNOWN_MS => gap_ms,
+            Service::Whole if gap_ms <= GRACE_MS => return None,
+            Service::Whole => gap_ms.saturating_sub(self.hold_ms),
+            Service::Lossy => gap_ms.saturating_sub(self.hold_ms).max(gap_ms.min(GRACE_MS)),
+            Service::Inherited | Service::Stalled | Service::Unrouted => gap_ms,
+        };
+        Some(Streak::of(self.breaks, now.minus_millis(gap_ms.min(OLDEST_FAULT_MS)), lost_ms, now))
+    }
+
+    fn in_force(&self, now: ShardTime) -> impl Iterator<Item = Fault> {
+        let stop = self.stop(now).map(|it| fault(None, it));
+        stop.into_iter().chain(self.cuts.iter().filter_map(move |it| it.in_force(now)))
+    }
+
+    /// Whether any record may outlive its deadline.
+    #[inline]
+    pub fn matter(&self, now: ShardTime) -> bool {
+        self.troubled_at.is_some()
+            || self.service != Service::Whole
+            || self.gap_ms(now) > GRACE_MS
+            || self.breaks.is_some()
+            || !self.cuts.is_empty()
+            || !self.debts.is_empty()
+    }
+
+    /// The deadline of the record in `slot`, once the shard's debts are paid.
+    pub fn paid_deadline<F: NetworkFunction>(
+        &self,
+        function: &F,
+        record: &F::Record,
+        slot: Slot,
+    ) -> ShardTime {
+        let Some(timeout) = function.idle_timeout(record) else { return record.deadline() };
+        let pay = |deadline, debt: &Debt| debt.pay(function, record, (deadline, timeout), self.has_format_16);
+        self.debts.owed_to(slot).fold(record.deadline(), pay)
+    }
+
+    /// When the record in `slot` stops being live, if no packet and no further fault comes.
+    pub fn due_at<F: NetworkFunction>(
+        &self,
+        now: ShardTime,
+        function: &F,
+        record: &F::Record,
+        slot: Slot,
+    ) -> ShardTime {
+        let deadline = self.paid_deadline(function, record, slot);
+        let stop = self.stop(now).or(self.breaks).zip(function.idle_timeout(record));
+        let Some((stop, timeout)) = stop else { return deadline };
+        let fault = fault(None, stop);
+        match stop.is_known(now) {
+            // Whatever arrives shows that it is over, a little before the owner notes that.
+            true if self.service != Service::Unrouted => {
+                let debt = Debt { ended: vec![fault], others: Vec::new(), end: now };
+                debt.pay(function, record, (deadline, timeout), self.has_format_16)
+            }
+            false if record.sleeps_under().is_none() && fault.has_caught(function, record, deadline) => {
+                deadline.plus_millis(stop.weight_ms(now))
+            }
+            _ => deadline,
+        }
+    }
+
+    /// What the record in `slot` is still good for.
+    pub fn vitality<F: NetworkFunction>(
+        &self,
+        now: ShardTime,
+        function: &F,
+        record: &F::Record,
+        slot: Slot,
+    ) -> Vitality {
+        if !now.is_past(self.due_at(now, function, record, slot)) {
+            return Vitality::Live;
+        }
+        let Some(timeout) = function.idle_timeout(record) else { return Vitality::Overdue };
+        let deadline = self.paid_deadline(function, record, slot);
+        let mut is_troubled = self.sleep_left_ms(now, timeout) > 0;
+        for fault in self.in_force(now) {
+            if fault.cut != Some(Cut::Suspected) && fault.has_caught(function, record, deadline) {
+                return Vitality::Owed;
+            }
+            is_troubled = is_troubled || fault.hits(function, record);
+        }
+        let sleeps = is_troubled && !deadline.is_long_before(now) && function.may_sleep(record);
+        if sleeps { Vitality::Asleep } else { Vitality::Overdue }
+    }
+
+    /// For how much longer the faults that have ended let a record with this `timeout` sleep.
+    pub fn sleep_left_ms(&self, now: ShardTime, timeout: Timeout) -> u32 {
+        let lasts_ms = timeout.millis().saturating_add(NOTICE_MS);
+        self.troubled_at.map_or(0, |at| lasts_ms.saturating_sub(now.age_of(at)))
+    }
+}
+
+/// A sleeper's `deadline`, kept from going round. That of one which `is_owed` time stays after the start of any fault that has
+/// grown old with it, and any other's stays before.
+pub(crate) fn aged(deadline: ShardTime, is_owed: bool, now: ShardTime) -> ShardTime {
+    let most_ms = if is_owed { 3 * DAY_MS } else { 9 * DAY_MS };
+    match now.age_of(deadline) > most_ms + DAY_MS / 24 {
+        true => ShardTime(now.minus_millis(most_ms).0 & !1 | deadline.0 & 1),
+        false => deadline,
+    }
+}

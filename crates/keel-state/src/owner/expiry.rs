@@ -1,0 +1,239 @@
+//! How an owner ends the records that are due, lets them sleep, and gives them back the time of a fault (rule 9).
+
+use super::Owner;
+use crate::ahead::in_groups;
+use crate::faults::{self, NOTICE_MS, Service};
+use crate::time::GRACE_MS;
+use crate::{Cut, Derived, NetworkFunction, Record, ShardTime, Slot, Time, Timeout, Vitality};
+
+/// How long it takes to look at every alarm, while there is room. With the time that a fault takes to be seen, it is how late a record may expire (rule 9).
+const SWEEP_LAP_MS: usize = 250;
+/// The room in the gate that an expiry waits for.
+const EMITTED_BY_EXPIRY: usize = 192;
+/// What each packet that may have opened a flow earns for expiry. That is more than the flow will set off, with its port's rest.
+const ALARMS_FOR_OPENING: usize = 4;
+/// A record that a fault keeps is looked at this often at the least, since what it may keep can change.
+const LONGEST_RECHECK_MS: u32 = 5000;
+/// And this often at the most.
+const SHORTEST_RECHECK_MS: u32 = 250;
+/// How many records the walk passes in one turn.
+const WALKED_AT_ONCE: usize = 128;
+
+impl<R: Record, D: Derived<R>> Owner<R, D> {
+    /// How many alarms expiry may look at in this turn: the `usual` number while the log has room to spare, and once it is behind, all
+    /// that new flows have earned.
+    ///
+    /// Each removal is logged whole, so when many are due at once they could fill the log and keep packets waiting behind them, or
+    /// crowd out the new copy until the retained log is at its bound. Expiring late does less harm than either, though more in a table
+    /// that is short of room. But what was earned waits for no room, or else new flows could take it all, and fill the table.
+    pub fn take_alarms<F: NetworkFunction<Record = R, Derived = D>>(
+        &mut self,
+        usual: usize,
+        log_bytes: usize,
+        function: &F,
+    ) -> usize {
+        let earned = std::mem::take(&mut self.openings) * ALARMS_FOR_OPENING;
+        if earned > 0 {
+            self.opened_at = self.writer.now;
+        }
+        let share = log_bytes / if self.is_short_of_room(function) { 4 } else { 8 };
+        let lag =
+            self.copy_from.map_or(0, |reached| self.copy_is_due_at().index().saturating_sub(reached.index()));
+        let copy_is_behind = lag > self.store.capacity() / 16 || self.is_short_of_log();
+        if !self.is_serving() || self.is_at_bound() || copy_is_behind || !self.gate_can_take_expiry() {
+            return 0;
+        }
+        let earned = if self.has_more_due { earned } else { earned.min(usual) };
+        if self.log.uncommitted_bytes() <= share { earned.max(usual) } else { earned }
+    }
+
+    #[inline]
+    fn is_short_of_room<F: NetworkFunction<Record = R, Derived = D>>(&self, function: &F) -> bool {
+        self.store.short_of_room()
+            || function.is_short_of_room(self.store.derived(), self.store.used().records as usize)
+    }
+
+    /// An expiry may emit a report or two. If many that are due together found the gate full, the same would at every try.
+    fn gate_can_take_expiry(&self) -> bool {
+        self.gate.is_empty() || self.gate.has_room_for(&[0; EMITTED_BY_EXPIRY])
+    }
+
+    /// Looks at about `most` due alarms, and returns how many records expired and whether there is more to do.
+    pub fn expire<F: NetworkFunction<Record = R, Derived = D>>(
+        &mut self,
+        most: usize,
+        due: &mut Vec<Slot>,
+        function: &mut F,
+    ) -> (usize, bool) {
+        // While room is short, a record that waited for the sweep might cost a subscriber a new flow.
+        let is_exact = self.is_short_of_room(function);
+        let horizon = self.writer.time.minus_millis(if is_exact { 0 } else { NOTICE_MS });
+        let more = match is_exact {
+            _ if !self.put_off.is_empty() => {
+                due.clear();
+                due.append(&mut self.put_off);
+                true
+            }
+            true => self.store.ring(horizon, most, due),
+            false => self.store.sweep(horizon, SWEEP_LAP_MS, most, due),
+        };
+        let soonest = ShardTime(horizon.0.wrapping_add(1));
+        let has_expired = |record: &&R| horizon.millis_since(record.deadline()) >= 0;
+        let mut kept = 0;
+        for at in 0..due.len() {
+            match self.store.get(due[at]).filter(has_expired) {
+                Some(_) => (due[kept], kept) = (due[at], kept + 1),
+                None => self.store.rearm(due[at], soonest),
+            }
+        }
+        due.truncate(kept);
+        let may_keep = self.writer.faults.matter(self.writer.time);
+        let mut expired = 0;
+        for (later, group) in in_groups(due, 0) {
+            for &slot in later {
+                match self.store.get(slot).is_some_and(|record| function.outlives_expiry(record)) {
+                    true => self.store.prefetch_closing(slot),
+                    false => self.store.prefetch_change(slot, None),
+                }
+            }
+            for &slot in group {
+                if !self.gate_can_take_expiry() {
+                    self.put_off.push(slot);
+                } else if self.store.get(slot).filter(has_expired).is_some() {
+                    // That was asked again because an expiry before it may have changed it.
+                    if may_keep && self.keep(slot, horizon, function) {
+                        continue;
+                    }
+                    self.transact(|state| function.expire(state, slot));
+                    expired += 1;
+                }
+                self.store.rearm(slot, soonest);
+            }
+        }
+        self.has_more_due = more || !self.put_off.is_empty();
+        (expired, self.has_more_due)
+    }
+
+    /// Sets the alarm of a record that is due again, if a fault may have kept a packet from it. Returns whether it has.
+    #[inline(never)]
+    fn keep<F: NetworkFunction<Record = R, Derived = D>>(
+        &mut self,
+        slot: Slot,
+        horizon: ShardTime,
+        function: &F,
+    ) -> bool {
+        let (now, faults) = (self.writer.time, &self.writer.faults);
+        let Some(&record) = self.store.get(slot) else { return false };
+        let Some(timeout) = function.idle_timeout(&record) else { return false };
+        let (vitality, overdue_ms) =
+            (faults.vitality(now, function, &record, slot), now.age_of(record.deadline()));
+        // Most faults are soon over, so the first looks come sooner.
+        let recheck_ms = overdue_ms.clamp(SHORTEST_RECHECK_MS, LONGEST_RECHECK_MS);
+        let wait_ms = match vitality {
+            Vitality::Overdue => return false,
+            // Until it is past its grace, the fast path may give it an earlier deadline, and would leave its alarm alone.
+            Vitality::Live if !now.is_past(record.deadline()) => GRACE_MS,
+            Vitality::Live => {
+                let left_ms = faults.due_at(now, function, &record, slot).age_of(now);
+                recheck_ms.min(left_ms + GRACE_MS + 1)
+            }
+            // It stands in the way of a smaller table.
+            Vitality::Asleep if self.store.used().records > self.store.usable().records => return false,
+            Vitality::Asleep | Vitality::Owed => {
+                let (left_ms, is_unpaid) = (
+                    faults.sleep_left_ms(now, timeout),
+                    faults.paid_deadline(function, &record, slot) != record.deadline(),
+                );
+                let deadline = faults::aged(record.deadline(), vitality == Vitality::Owed || is_unpaid, now);
+                let is_new = record.sleeps_under().is_none();
+                if (is_new || deadline != record.deadline()) && !self.put_to_sleep(slot, deadline, function) {
+                    return false;
+                }
+                if left_ms > 0 { left_ms } else { timeout.millis() }.min(LONGEST_RECHECK_MS)
+            }
+        };
+        self.store.postpone_alarm(slot, horizon.plus_millis(wait_ms));
+        true
+    }
+
+    /// Returns false if the record has to give way. No new flow can find one that bears no mark, so that does once flows open in a table that is nearly full.
+    fn put_to_sleep<F: NetworkFunction<Record = R, Derived = D>>(
+        &mut self,
+        slot: Slot,
+        deadline: ShardTime,
+        function: &F,
+    ) -> bool {
+        let record = *self.store.get(slot).expect("it is due");
+        let asleep = function.rescheduled(&record, deadline, true);
+        let is_opening = self.writer.now.since(self.opened_at).as_millis() < LONGEST_RECHECK_MS.into();
+        if asleep.sleeps_under().is_none() && is_opening && self.store.is_nearly_full() {
+            return false;
+        }
+        if asleep.as_bytes() != record.as_bytes() {
+            self.rewrite(slot, &asleep);
+        }
+        true
+    }
+
+    fn rewrite(&mut self, slot: Slot, record: &R) {
+        self.transact(|state| {
+            state.get(slot);
+            state.update(slot, record);
+        });
+    }
+
+    /// Goes on paying the shard's debts, while the log has room to spare. Returns how many records it has paid, and whether there is more to do.
+    #[inline]
+    pub fn walk<F: NetworkFunction<Record = R, Derived = D>>(
+        &mut self,
+        log_bytes: usize,
+        function: &F,
+    ) -> (usize, bool) {
+        match self.writer.faults.debts.next_slot() {
+            Some(_) if self.log.uncommitted_bytes() <= log_bytes / 8 => self.walk_on(function),
+            _ => (0, false),
+        }
+    }
+
+    #[inline(never)]
+    fn walk_on<F: NetworkFunction<Record = R, Derived = D>>(&mut self, function: &F) -> (usize, bool) {
+        let mut paid = 0;
+        for _ in 0..WALKED_AT_ONCE {
+            let Some(from) = self.writer.faults.debts.next_slot() else { return (paid, false) };
+            let slot = self.store.next_record(from);
+            if let Some((slot, &record)) = slot.and_then(|slot| Some((slot, self.store.get(slot)?))) {
+                self.store.prefetch_ahead_of(slot);
+                let deadline = self.writer.faults.paid_deadline(function, &record, slot);
+                if deadline != record.deadline() {
+                    let sleeps_on = record.sleeps_under().is_some() && self.writer.time.is_past(deadline);
+                    self.rewrite(slot, &function.rescheduled(&record, deadline, sleeps_on));
+                    paid += 1;
+                }
+            }
+            self.writer.faults.debts.pass(slot, self.log.last().next());
+        }
+        (paid, true)
+    }
+
+    /// Notes which cuts are in force from `now` on.
+    pub fn note_cuts(&mut self, now: Time, cuts: &[Cut]) {
+        self.writer.faults.note_cuts(self.log.clock.time(now), cuts);
+    }
+
+    /// Notes whether packets can arrive and leave at `now`. No record's timeout is over `longest`.
+    pub fn note_service(&mut self, now: Time, is_routed: bool, commits: bool, longest: Option<Timeout>) {
+        let service = match self.gate.take_staleness(now) {
+            _ if !is_routed => Service::Unrouted,
+            _ if !commits || self.is_at_bound() => Service::Stalled,
+            true => Service::Lossy,
+            false => Service::Whole,
+        };
+        let has_records = self.store.flows() + self.store.sleepers() > 0;
+        let faults = &mut self.writer.faults;
+        faults.note_service(self.log.clock.time(now), service, longest.filter(|_| has_records));
+        faults.debts.settle(self.log.committed());
+        if longest.is_some() && faults.has_news(&self.log.notes) {
+            self.log.notes = faults.notes();
+        }
+    }
+}
