@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keel_seal::FORMAT;
 use keel_state::{Format, FormatMismatch, Formats};
 
-use crate::can_migrate;
+use crate::{OLDEST_FORMAT, can_migrate};
 
 /// How long one request may take.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
@@ -53,13 +52,24 @@ pub enum Error {
 }
 
 fn describe(mismatch @ FormatMismatch { program, cluster }: FormatMismatch) -> String {
-    let remedy = match cluster.newest.runtime {
-        format if can_migrate(format) => {
-            "restart every node with this release, and then run `keel upgrade migrate`, or run that again if it was \
-             interrupted (see docs/upgrading.md)"
+    const MIGRATE: &str = "restart every node with this release, and then run `keel upgrade migrate`, or run that again if it \
+                           was interrupted (see docs/upgrading.md)";
+    let remedy = match cluster.oldest.runtime {
+        ..OLDEST_FORMAT => {
+            "this release cannot migrate it, so use the same version of Keel as its nodes".to_owned()
         }
-        ..FORMAT => "this release cannot migrate it, so use the same version of Keel as its nodes",
-        _ => return mismatch.to_string(),
+        _ if !can_migrate(mismatch) => return mismatch.to_string(),
+        OLDEST_FORMAT => MIGRATE.to_owned(),
+        oldest => format!(
+            "{MIGRATE}. That ends the flows of nodes which still run in format {}. To keep those, first upgrade with the \
+             release whose newest format is {}, and run its `keel upgrade finish`",
+            cluster.oldest,
+            if oldest < program.oldest.runtime {
+                Format { runtime: oldest + 1, ..cluster.oldest }
+            } else {
+                program.oldest
+            }
+        ),
     };
     format!("the cluster speaks format {cluster} and this program speaks {program}; {remedy}")
 }

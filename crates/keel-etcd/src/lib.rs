@@ -36,6 +36,7 @@ pub use error::Error;
 pub use follow::Update;
 pub use layout::{Applied, ClusterSpec, Contents, Sources, Unreadable};
 pub use leadership::Peer;
+pub use marks::LAYOUT;
 pub use membership::{Listed, Membership};
 pub use migration::{Advance, Migration, OLDEST_FORMAT, can_migrate};
 pub use relay::{End, Relay};

@@ -1,8 +1,10 @@
 //! The part of a cluster spec that can be read in any format: which one it has, and how far a migration has come.
 
-use keel_seal::FORMAT;
 use keel_state::NodeId;
 use serde::{Deserialize, Serialize};
+
+/// The format that gave the keys their present layout. Each since has only added keys, and fields with defaults.
+pub const LAYOUT: u8 = 14;
 
 /// What a cluster spec has in every format.
 #[derive(Deserialize)]
@@ -12,9 +14,12 @@ pub(crate) struct Marks {
 }
 
 impl Marks {
-    /// The format that some keys may still have, unless a later program has raised it.
-    pub fn format_of_keys(&self) -> u8 {
-        self.migration.as_ref().filter(|_| self.format == FORMAT).map_or(self.format, |it| it.from)
+    /// The format that some or all keys have, unless they all have this program's layout.
+    pub fn other_format(&self) -> Option<u8> {
+        match self.format {
+            LAYOUT => self.migration.as_ref().map(|it| it.from),
+            other => Some(other),
+        }
     }
 }
 

@@ -1,22 +1,24 @@
-//! Brings a cluster's keys from format 13, from which no cluster can be upgraded while it runs, to 14, in place.
+//! Brings a stopped cluster's keys, or a snapshot's, from any released format to the oldest that this program speaks, in place.
 //!
-//! The first transaction raises the format in the cluster spec and in `identity`. From then on no earlier program can read the
-//! cluster or write to it. If more are needed, each also notes in the cluster spec which key comes next, so that every key is
-//! converted exactly once, however often the migration is interrupted. No node reads the cluster while that note is there.
+//! The flows are gone by then, and so are all records of an earlier format. The keys need converting only from before their present
+//! [`LAYOUT`], since a rolling upgrade leaves them as they are too. So a new format adds nothing here.
+//!
+//! The first transaction raises the formats in `identity`, and the layout in the cluster spec. From then on no program that lacks
+//! the new format can read the cluster or write to it. If more are needed, each also notes in the cluster spec which key comes next,
+//! so that every key is converted exactly once, however often the migration is interrupted. Nodes wait while that note is there.
 
 use std::collections::VecDeque;
 
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
 use keel_cluster::Registration;
-use keel_seal::FORMAT;
-use keel_state::{Entry, Formats, NodeId};
+use keel_state::{Entry, Format, FormatMismatch, Formats, NodeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, from_slice, json};
 
 use crate::client::{Contact, pairs_in, read_pairs};
-use crate::layout::{Layout, encode, encode_identity};
-use crate::marks::{Marks, Progress};
+use crate::layout::{Identity, Layout, encode, encode_identity};
+use crate::marks::{LAYOUT, Marks, Progress};
 use crate::{Applied, ClusterSpec, Contents, Error, Etcd};
 
 /// The earliest format that can be migrated.
@@ -25,9 +27,17 @@ pub const OLDEST_FORMAT: u8 = 13;
 const KEYS_AT_ONCE: usize = 100;
 const BYTES_AT_ONCE: usize = 256 << 10;
 
-/// Whether this program can migrate a cluster from that format.
-pub fn can_migrate(format: u8) -> bool {
-    (OLDEST_FORMAT..FORMAT).contains(&format)
+/// Whether a migration ends this mismatch. If not, the program is too old, or the cluster is from before any release.
+pub fn can_migrate(FormatMismatch { program, cluster }: FormatMismatch) -> bool {
+    cluster.oldest.runtime >= OLDEST_FORMAT && program.newest.includes(cluster.newest)
+}
+
+/// An `identity` with no format that the `program` is too new for. No more is raised than that: if etcd was restored, the nodes may
+/// be running, and may not have finished their upgrade.
+fn raised(identity: Vec<u8>, program: Formats) -> Vec<u8> {
+    from_slice(&identity).map_or(identity, |Identity { etcd, formats }| {
+        encode_identity(etcd, formats.join(Formats::only(program.oldest)))
+    })
 }
 
 /// Takes one value of this kind from `format` to the next format. A value that cannot be read is left as it is.
@@ -78,6 +88,7 @@ pub struct Migration {
     /// What the cluster will hold afterwards.
     pub contents: Contents,
     etcd: Etcd,
+    from: Formats,
     progress: Progress,
     has_begun: bool,
     /// The revision of the reading, or of this migration's last transaction.
@@ -100,10 +111,11 @@ pub enum Advance {
 }
 
 impl Etcd {
-    /// Fails with [`Error::Format`] if the cluster is not wholly in this program's format. It reads only the cluster spec.
+    /// Fails with [`Error::Format`] if the cluster is not wholly in this program's format. It reads only the two keys that say so.
     pub async fn check_format(&self) -> Result<(), Error> {
         self.race(|Contact { mut client, layout, .. }| async move {
-            layout.decode(client.get(layout.spec(), None).await?.kvs()).map(drop)
+            let gets = [layout.spec(), layout.identity()].map(|key| TxnOp::get(key, None));
+            layout.decode(&pairs_in(&client.txn(Txn::new().and_then(gets)).await?)).map(drop)
         })
         .await
     }
@@ -118,23 +130,36 @@ impl Etcd {
             read_pairs(&client, &layout, GetOptions::new()).await
         };
         let (pairs, etcd_id, revision) = self.race(read).await?;
-        let spec = pairs.iter().find(|pair| pair.key() == self.layout.spec().as_bytes());
-        let Some(marks) = spec.and_then(|spec| from_slice::<Marks>(spec.value()).ok()) else {
+        let [spec, identity] = [self.layout.spec(), self.layout.identity()]
+            .map(|key| pairs.iter().find(|pair| pair.key() == key.as_bytes()));
+        // Only the first of these that does not fit is reported, and the spec may hide that the program is too old.
+        let mismatches = [spec, identity].map(|pair| match self.layout.decode(pair) {
+            Err(Error::Format(mismatch)) => Some(mismatch),
+            _ => None,
+        });
+        if let Some(mismatch) = mismatches.into_iter().flatten().find(|&it| !can_migrate(it)) {
+            return Err(Error::Format(mismatch));
+        }
+        let Some(from) = mismatches.into_iter().flatten().next().map(|it| it.cluster) else {
             return Ok(None);
         };
-        let from = match marks.format_of_keys() {
-            FORMAT => return Ok(None),
-            // Another program's unfinished migration must be finished by that program.
-            from if !can_migrate(from) || marks.migration.is_some() && marks.format != FORMAT => {
-                return Err(Error::of_spec(from));
-            }
-            from => from,
-        };
+        let marks = spec.and_then(|spec| from_slice::<Marks>(spec.value()).ok());
+        if let Some(later) = marks.as_ref().map(|it| it.format).filter(|&it| it > LAYOUT) {
+            return Err(Error::Refused(format!(
+                "the cluster spec has format {later}, which no release wrote"
+            )));
+        }
+        let begun = marks.and_then(|marks| marks.migration);
         let mut migration = Migration {
             contents: Contents { etcd_id, ..Contents::default() },
             etcd: self.clone(),
-            has_begun: marks.migration.is_some(),
-            progress: marks.migration.unwrap_or(Progress { from, off: Vec::new(), next: String::new() }),
+            from,
+            has_begun: begun.is_some(),
+            progress: begun.unwrap_or(Progress {
+                from: from.oldest.runtime,
+                off: Vec::new(),
+                next: String::new(),
+            }),
             revision,
             writes: VecDeque::new(),
             registrations: Vec::new(),
@@ -146,9 +171,14 @@ impl Etcd {
 }
 
 impl Migration {
-    /// The format that the cluster had.
-    pub fn from(&self) -> u8 {
-        self.progress.from
+    /// The formats that the cluster had in use.
+    pub fn from(&self) -> Formats {
+        self.from
+    }
+
+    /// The one that it will have.
+    pub fn to(&self) -> Format {
+        self.contents.formats.map_or(self.etcd.layout.program().oldest, |formats| formats.newest)
     }
 
     /// Whether the earlier program is shut out already.
@@ -182,21 +212,23 @@ impl Migration {
         let puts = self.writes.iter().take(count).map(|(key, value)| (key.clone(), value.clone()));
         let puts =
             puts.chain([(layout.spec(), spec.clone())]).map(|(key, value)| TxnOp::put(key, value, None));
-        let read_back = || TxnOp::get(layout.spec(), None);
+        let read_back = || [layout.identity(), layout.spec()].map(|key| TxnOp::get(key, None));
         let transaction = Txn::new()
             .when([is_unchanged])
-            .and_then(puts.chain([read_back()]).collect::<Vec<_>>())
-            .or_else([read_back()]);
+            .and_then(puts.chain(read_back()).collect::<Vec<_>>())
+            .or_else(read_back());
         let planned_in = self.contents.etcd_id;
         let stored = self.etcd.race(|Contact { mut client, etcd_id, .. }| {
             let transaction = transaction.clone();
             async move {
                 // A restored etcd gives old revisions new meanings.
-                Ok(if etcd_id == planned_in { pairs_in(&client.txn(transaction).await?).pop() } else { None })
+                Ok(if etcd_id == planned_in { pairs_in(&client.txn(transaction).await?) } else { Vec::new() })
             }
         });
-        // It may have failed only because its own twin, sent to another member, came first.
-        let Some(stored) = stored.await?.filter(|stored| stored.value() == spec) else {
+        // It may have failed only because its own twin, sent to another member, came first. The spec alone may be as it was.
+        let mut stored = stored.await?;
+        let is_own = |pair: &KeyValue| pair.value() == spec && pair.mod_revision() > self.revision;
+        let Some(stored) = stored.pop().filter(is_own).filter(|_| layout.decode(&stored).is_ok()) else {
             return Ok(Advance::Overtaken);
         };
         (self.has_begun, self.revision) = (true, stored.mod_revision());
@@ -218,7 +250,7 @@ impl Migration {
         let mut value = pair.value().to_vec();
         if is_left {
             value =
-                (self.progress.from..FORMAT).fold(value, |value, format| convert(format, kind, value, spec));
+                (self.progress.from..LAYOUT).fold(value, |value, format| convert(format, kind, value, spec));
             // This writes out each new field's default, which a later release may then change or drop.
             let respelled = match kind {
                 "policy" => respell_policy(&value),
@@ -229,6 +261,10 @@ impl Migration {
             };
             value = respelled.unwrap_or(value);
             self.registrations.extend((kind == "nodes").then(|| from_slice(&value).ok()).flatten());
+        }
+        // Even if it has begun, since an earlier release may have begun it.
+        if kind == "identity" {
+            value = raised(value, layout.program());
         }
         self.contents.add_key(layout, pair, &value);
         match kind {
@@ -245,6 +281,8 @@ impl Migration {
         let identity = self.etcd.layout.identity();
         for mut node in std::mem::take(&mut self.registrations).into_iter().filter(is_off) {
             node.member.incarnation = node.member.incarnation.saturating_add(1);
+            // Nothing says since when the last run has been over.
+            node.downtime_ms = 0;
             let key = self.etcd.layout.node(node.member.node);
             self.writes.retain(|(other, _)| *other != key);
             let at = self.writes.partition_point(|(other, _)| *other == identity || *other < key);
@@ -261,7 +299,7 @@ impl Migration {
             migration: Option<Progress>,
         }
         let unreadable = || Error::Refused("the cluster spec cannot be read".to_owned());
-        let spec = ClusterSpec { format: FORMAT, ..self.contents.spec.clone().ok_or_else(unreadable)? };
+        let spec = ClusterSpec { format: LAYOUT, ..self.contents.spec.clone().ok_or_else(unreadable)? };
         Ok(encode(&Marked { spec, migration }))
     }
 }

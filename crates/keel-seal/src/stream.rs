@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::ClusterKey;
 use crate::replay::Window;
 
-/// The format in which the sealing, the greeting of a connection and etcd's cluster spec last changed. Programs that differ in it
+/// The format in which the sealing or the greeting of a connection last changed. Programs that differ in it
 /// cannot talk at all, so a release that is to be rolled out leaves it alone, and raises `keel_state::Formats::RUNTIME`.
 pub const FORMAT: u8 = 14;
 /// The bytes before the payload.

@@ -5,11 +5,10 @@ use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 use std::{fs, thread};
 
-use anyhow::{Result, ensure};
-use keel_lab::system::{command, run};
+use anyhow::{Context, Result, ensure};
+use keel_lab::system::command;
 use serde::Deserialize;
 use serde_json::json;
-use twox_hash::XxHash3_64;
 
 use crate::support::{json_of, spec};
 
@@ -22,38 +21,29 @@ pub struct OldFlow {
 
 #[test]
 fn who_answers_from_the_log_of_each_release() -> Result<()> {
-    ["13", "14"].into_iter().try_for_each(|format| expect_answers(&sample(format)))
+    samples_with("blocks")?
+        .iter()
+        .try_for_each(|it| expect_answers(it).with_context(|| it.display().to_string()))
 }
 
-/// The lines of `722cfc6` differ from those of 0.1.0 in two fields that its checkpoints lack.
-#[test]
-fn who_answers_from_a_log_that_says_nothing_of_calendars() -> Result<()> {
-    let copy = tempfile::tempdir()?;
-    run(command("cp").arg("-R").arg(sample("13").join(".")).arg(copy.path()))?;
-    for shard in 0..8 {
-        let name = format!("shard-{shard}.jsonl");
-        let rewrite = |line: &str| {
-            let is_later =
-                |field: &str| ["skew_ms", "peers_ahead_ms", "xxh3"].iter().any(|it| field.contains(it));
-            let fields = Vec::from_iter(line.split(',').filter(|field| !is_later(field))).join(",");
-            let sum = XxHash3_64::oneshot_with_seed(shard, fields.as_bytes()) as u32;
-            format!("{fields},\"xxh3\":\"{sum:08x}\"}}\n")
-        };
-        for path in run(command("find").arg(copy.path()).args(["-name", &name]))?.lines() {
-            fs::write(path, String::from_iter(fs::read_to_string(path)?.lines().map(rewrite)))?;
-        }
-    }
-    ensure!(run(command("grep").args(["-r", "--include=*.jsonl", "skew_ms"]).arg(copy.path())).is_err());
-    expect_answers(copy.path())
+pub fn sample(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(name)
 }
 
-fn sample(format: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(format)
+/// The folders of all samples that have this `file`.
+pub fn samples_with(file: &str) -> Result<Vec<PathBuf>> {
+    let mut folders = fs::read_dir(sample(""))?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    folders.retain(|folder| folder.join(file).exists());
+    ensure!(folders.len() >= 4, "only {folders:?} have {file}");
+    Ok(folders)
+}
+
+pub fn old_flows(sample: &Path) -> Result<BTreeMap<String, Vec<OldFlow>>> {
+    Ok(serde_json::from_slice(&fs::read(sample.join("flows.json"))?)?)
 }
 
 fn expect_answers(sample: &Path) -> Result<()> {
-    let flows: BTreeMap<String, Vec<OldFlow>> =
-        serde_json::from_slice(&fs::read(sample.join("flows.json"))?)?;
+    let flows = old_flows(sample)?;
     let keel = spec(3, &[])?.keel;
     let who = |question: &str, at: &str| {
         let words = ["who", question, "--at", at, "--shards=8", "--json", "--archive"];

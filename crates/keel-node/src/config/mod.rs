@@ -215,7 +215,7 @@ impl Config {
         let mut settings = self.plan.fixed_settings();
         settings.insert("cluster.shards".to_owned(), self.cluster.shards.to_string());
         ClusterSpec {
-            format: keel_seal::FORMAT,
+            format: keel_etcd::LAYOUT,
             key_fingerprint: self.key.fingerprints().remove(0),
             settings,
         }

@@ -35,12 +35,12 @@ impl Upgrade {
         let programs = folders.map(|folder| Path::new(KEEL_LAB).with_file_name(folder).join(program));
         ensure!(
             programs.iter().all(|it| it.is_file()),
-            "one of {programs:?} does not exist; run `make test-upgrade`"
+            "one of {programs:?} does not exist; `make test` and `make test-upgrade` build them"
         );
         Ok(programs)
     }
 
-    /// Format 15 has the records of 14.
+    /// Format 16 has the records of 15.
     fn converts_records(self) -> bool {
         self == Self::ToNext
     }
@@ -55,7 +55,6 @@ macro_rules! in_both_upgrades {
     ($($test:ident),*) => {$(
         mod $test {
             #[test]
-            #[ignore = "`make test-upgrade` runs it"]
             fn from_the_last_release() -> anyhow::Result<()> {
                 super::$test(super::Upgrade::FromLast)
             }
@@ -74,15 +73,6 @@ in_both_upgrades!(
     an_upgrade_is_finished_although_the_command_dies_and_nodes_are_paused_or_killed,
     an_etcd_from_before_the_finish_does_not_let_the_old_release_back_in
 );
-
-#[test]
-#[ignore = "`make test-upgrade` runs it"]
-fn forget_vouches_for_nothing_while_nodes_of_the_last_release_run() -> Result<()> {
-    let [old, new] = Upgrade::FromLast.programs("keel")?;
-    let lab = TestLab::exactly(&Spec { keel: old, ..spec(4, &["log.directory=blocks"])? })?;
-    lab.cluster().stop(3)?;
-    expect_refusal(run(&lab, &new, &["forget", "n3", "--yes"]), "the release on n0, n1, n2 cannot tell")
-}
 
 fn run(lab: &TestLab, program: &Path, words: &[&str]) -> Result<String> {
     let cluster = lab.cluster();

@@ -139,11 +139,8 @@ impl Change {
                 Wish::File { .. } => base::with_nodes_rest(&client, &*running).await?,
                 Wish::Rollback { .. } => (None, None),
             };
-            let mut steps = with_rest
-                .as_ref()
-                .unwrap_or(&running)
-                .steps_to(&*wanted.plan)
-                .context("nothing was changed")?;
+            let in_force = with_rest.as_ref().unwrap_or(&running);
+            let mut steps = in_force.steps_to(&*wanted.plan).context("nothing was changed")?;
             let last = steps.last().expect("there is always one");
             let new_copies = last.copies().filter(|&copies| Some(copies) > running.policy().copies());
             let of_file = std::mem::replace(&mut wanted.plan, running.with_policy(last)?);
@@ -169,7 +166,8 @@ impl Change {
                 ));
             }
             wanted.plan.warnings().iter().for_each(|warning| complain(format!("warning: {warning}")));
-            if !changes.is_empty()
+            // To store the rest that the nodes go by anyway undoes nobody's change.
+            if !policy::changes(in_force.policy(), last).is_empty()
                 && wish != (Wish::File { force: true })
                 && let Some(why) = base::refusal(&client, &wanted.source, base, stored.sources.as_ref()).await
             {

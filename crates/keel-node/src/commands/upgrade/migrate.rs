@@ -1,12 +1,11 @@
-//! `keel upgrade migrate`: carries over what etcd holds from a format that cannot be upgraded while the cluster runs.
+//! `keel upgrade migrate`: carries over what etcd holds from a format that this program does not speak.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use keel_cluster::{Duty, Registration};
 use keel_etcd::{Advance, Contents, Etcd, Migration};
-use keel_seal::FORMAT;
-use keel_state::NodeId;
+use keel_state::{FormatMismatch, NodeId};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -31,7 +30,7 @@ pub struct Migrate {
 
 /// What is found at a node's address.
 enum Finding {
-    /// This release, with the cluster's key. A node holds its port for as long as it runs, so the old one has ended.
+    /// A node with the cluster's key, and no record of a format that this program lacks. A node holds its port for as long as it runs, so the old one has ended.
     Replaced,
     /// Something else, which may be the old node.
     Occupied(Fault),
@@ -77,6 +76,12 @@ impl Migrate {
             ),
             false => say!("Migrated. This etcd was restored, so now run `keel restore-map`."),
         }
+        let newest = config.plan.formats().newest;
+        if !migration.to().includes(newest) {
+            say!(
+                "Once the nodes have joined, `keel upgrade finish` takes the cluster on to format {newest}."
+            );
+        }
         Ok(())
     }
 
@@ -104,6 +109,9 @@ impl Migrate {
                 ),
                 Finding::Occupied(Fault::Format(format)) => {
                     format!("still runs in format {format}; restart it with this release")
+                }
+                Finding::Occupied(Fault::Mismatch(FormatMismatch { cluster, .. })) => {
+                    format!("still runs in format {cluster}; restart it with this release")
                 }
                 Finding::Occupied(Fault::Silent(_)) => format!(
                     "holds {address} but does not answer, so it may be paused; end it, and start this release's `keel \
@@ -135,13 +143,13 @@ async fn report_current(config: &Config, etcd: &Etcd) -> Result<()> {
         bail!("{unreadable}; mend that with `keel restore-map` of the release that the nodes run");
     }
     ensure!(stored.spec.is_some(), "etcd knows no cluster {name:?}; check `cluster.name`");
-    say!("Cluster {name:?} is in format {FORMAT} already.");
+    say!("Cluster {name:?} is in a format that this release speaks already, so it needs no migration.");
     Ok(())
 }
 
 /// Says what will be carried over. Fails if a node with this configuration could not use it, since there is no way back.
 fn describe(config: &Config, migration: &Migration) -> Result<()> {
-    let (name, from) = (&config.cluster.name, migration.from());
+    let (name, from, to) = (&config.cluster.name, migration.from(), migration.to());
     if migration.has_begun() {
         say!("The migration of cluster {name:?} from format {from} was interrupted. This finishes it.");
         return Ok(());
@@ -150,7 +158,7 @@ fn describe(config: &Config, migration: &Migration) -> Result<()> {
     let version = check_usable(config, stored).context("nothing was changed")?;
     let nodes: Vec<_> = stored.registrations.iter().filter(|node| !node.gone).collect();
     say!(
-        "This takes cluster {name:?} from format {from} to {FORMAT}, after which the old release cannot use it. It keeps {}, \
+        "This takes cluster {name:?} to format {to} from {from}, after which no release that lacks the new one can use it. It keeps {}, \
          the entries of {} shards, and {} nodes, {} of them drained.",
         version
             .map_or("no policy, since etcd has none".to_owned(), |it| format!("version {it} of the policy")),

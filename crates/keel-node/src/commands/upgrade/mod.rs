@@ -14,7 +14,7 @@ use crate::process::block_on;
 pub enum Upgrade {
     /// Take the new format into use, once every node runs the new release. No flow is lost, and no node can go back afterwards.
     Finish(finish::Finish),
-    /// Carry the policy, the map and the nodes in etcd over from release 0.1.0, once every node runs this release.
+    /// Carry the policy, the map and the nodes in etcd over from a format that this release does not speak, once every node runs it.
     Migrate(migrate::Migrate),
 }
 

@@ -34,7 +34,7 @@ pub(in crate::node) async fn wait_for_migration(
     commands: &TcpListener,
 ) -> Result<()> {
     let check = async || match etcd.check_format().await {
-        Err(error @ Error::Format(it)) if can_migrate(it.cluster.newest.runtime) => Ok(Some(error)),
+        Err(error @ Error::Format(it)) if can_migrate(it) => Ok(Some(error)),
         checked => checked.map(|()| None),
     };
     let Some(outdated) = persist(config, etcd, check).await? else { return Ok(()) };

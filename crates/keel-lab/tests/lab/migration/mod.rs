@@ -1,31 +1,32 @@
-//! `keel upgrade migrate`, on what the released programs stored; see `tests/samples/README.md`.
+//! `keel upgrade migrate`, on what the released programs stored; see `tests/samples/README.md`. The tests here use format 13.
+
+mod since_14;
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::net::TcpListener;
-use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use etcd_client::{Client, DeleteOptions, GetOptions, Txn, TxnOp};
 use keel::config::Config;
-use keel_etcd::Advance;
+use keel_etcd::{Advance, LAYOUT};
 use keel_lab::Spec;
 use keel_lab::addresses::{Network, Side};
 use keel_lab::cluster::NodeState;
 use keel_lab::system::{Daemon, command, run, wait};
-use keel_seal::FORMAT;
-use keel_state::NodeId;
+use keel_state::{Formats, NodeId};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::old_logs::OldFlow;
+use crate::old_logs::{OldFlow, old_flows, sample, samples_with};
 use crate::support::collector::{BlockRecord, Collector};
 use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
 use crate::support::{TestLab, server, spec, subscriber};
 
 const PREFIX: &str = "/keel/keel/";
+const HISTORY: &str = "/keel/keel@history/";
 const MIGRATE: [&str; 3] = ["upgrade", "migrate", "--yes"];
 /// The sample's `nat.port_rest_s`.
 const REST: Duration = Duration::from_secs(4);
@@ -35,19 +36,21 @@ type Keys = BTreeMap<String, String>;
 
 #[test]
 fn released_configurations_load() -> Result<()> {
-    for file in ["example.toml", "init-vxlan.toml", "init-xdp.toml", "wanted.toml"] {
-        run(command(spec(3, &[])?.keel)
-            .args(["check-config", "--other-machine", "--config"])
-            .arg(sample(file)))?;
+    for folder in samples_with("example.toml")? {
+        for file in ["example.toml", "init-vxlan.toml", "init-xdp.toml", "wanted.toml"] {
+            run(command(spec(3, &[])?.keel)
+                .args(["check-config", "--other-machine", "--config"])
+                .arg(folder.join(file)))?;
+        }
     }
     Ok(())
 }
 
 #[test]
 fn all_that_a_release_stored_is_carried_over() -> Result<()> {
-    let lab = lab_with_sample(5)?;
+    let lab = lab_with_sample("13", 5)?;
     let (cluster, collector) = (lab.cluster(), Collector::start(&lab)?);
-    let (before, flows) = (read_keys(&lab)?, old_flows()?);
+    let (before, flows) = (read_keys(&lab)?, old_flows(&sample("13"))?);
     cluster.snapshot_etcd()?;
 
     // n1 has a copy of every shard, and n3 is drained.
@@ -98,18 +101,7 @@ fn all_that_a_release_stored_is_carried_over() -> Result<()> {
     ensure!(status.map.iter().all(|shard| shard.losses == 1) && status.failovers >= 1, "{status:?}");
 
     // While n1 is away, its events can come only from the file that a peer kept for it.
-    wait::until("the old events to be sent again", || {
-        let records = BlockRecord::all(&lab)?;
-        let was_sent = |flow: &&OldFlow| {
-            let is_old = |it: &BlockRecord| flow.at.parse().is_ok_and(|at| it.time <= at);
-            records
-                .iter()
-                .any(|it| it.covers(flow.external) && it.subscriber == *flow.inside.ip() && is_old(it))
-        };
-        let sent = flows["last"].iter().filter(was_sent).count();
-        ensure!(sent == flows["last"].len(), "only {sent} were");
-        Ok(())
-    })?;
+    expect_sent_again(&lab, &flows["last"])?;
 
     [1, 3].into_iter().try_for_each(|node| cluster.start_stopped(node))?;
     wait::until("n1 to serve, and n3 to stay drained", || {
@@ -122,7 +114,7 @@ fn all_that_a_release_stored_is_carried_over() -> Result<()> {
         Ok(())
     })?;
     let archives: Vec<_> =
-        (0..6).map(|node| format!("--archive={}/n{node}", sample("blocks").display())).collect();
+        (0..6).map(|node| format!("--archive={}/n{node}", sample("13/blocks").display())).collect();
     let archives: Vec<_> = archives.iter().map(String::as_str).collect();
     for (at, OldFlow { inside, external, at: time }) in flows.values().flatten().enumerate() {
         let place = if at % 2 == 0 { &[] } else { &archives[..] };
@@ -151,7 +143,7 @@ fn all_that_a_release_stored_is_carried_over() -> Result<()> {
 
 #[test]
 fn nothing_changes_until_every_old_node_is_known_to_have_stopped() -> Result<()> {
-    let lab = lab_with_sample(5)?;
+    let lab = lab_with_sample("13", 5)?;
     let (cluster, before) = (lab.cluster(), read_keys(&lab)?);
     for node in 0..4 {
         cluster.start_stopped(node)?;
@@ -208,7 +200,7 @@ fn nothing_changes_until_every_old_node_is_known_to_have_stopped() -> Result<()>
 /// It has far more keys and bytes than etcd takes in one transaction.
 #[test]
 fn a_large_migration_is_finished_wherever_it_was_interrupted() -> Result<()> {
-    let lab = lab_with_sample(3)?;
+    let lab = lab_with_sample("13", 3)?;
     let (config, mut large) = (Config::load(&lab.cluster().config_file(0))?, read_keys(&lab)?);
     // Indented, so that every value has to be rewritten.
     let mut policy = parse(&large["policy"])?;
@@ -218,6 +210,7 @@ fn a_large_migration_is_finished_wherever_it_was_interrupted() -> Result<()> {
     large.extend((0..4096).map(|shard| (format!("shards/{shard}"), entry.clone())));
     for id in 6..200 {
         (node["member"]["node"], node["name"]) = (json!(id), json!(format!("n{id}")));
+        node["downtime_ms"] = json!(3_600_000);
         large.insert(format!("nodes/{id}"), node.to_string());
     }
     let respell = |text: &[u8]| Some(text.trim_ascii().to_vec());
@@ -245,29 +238,42 @@ fn a_large_migration_is_finished_wherever_it_was_interrupted() -> Result<()> {
     let run =
         |keys: &Keys| Ok::<_, anyhow::Error>(parse(&keys["nodes/199"])?["member"]["incarnation"].as_u64());
     ensure!(run(&whole)? == run(&large)?.map(|old| old + 1));
+    ensure!(parse(&whole["nodes/199"])?["downtime_ms"] == 0, "its last run's ports would not rest");
 
     write_keys(&lab, &large)?;
     for _ in 0..transactions - 2 {
         ensure!(migrate(1)?.is_none());
         let spec = wait::until("the cluster spec", || lab.cluster().get_from_etcd("charter"))?;
-        ensure!(parse(&spec)?["format"] == FORMAT, "an old node could start");
+        ensure!(parse(&spec)?["format"] == LAYOUT, "an old node could start");
         let read = with_etcd(&lab, async |_| Ok(config.etcd().await?.check_format().await))?;
         ensure!(
             matches!(read, Err(keel_etcd::Error::Format(it)) if it.cluster.newest.runtime == 13),
             "a new node could start"
         );
     }
+    // As it is if the release of format 14 began the migration.
+    let mut identity = parse(&whole["identity"])?;
+    identity["formats"] = json!(Formats::default());
+    wait::until("a write", || lab.cluster().put_in_etcd("identity", identity.to_string().as_bytes()))?;
     ensure!(lab.keel(&MIGRATE)?.contains("was interrupted"));
     ensure!(read_keys(&lab)? == whole);
     Ok(())
 }
 
-fn sample(file: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/13").join(file)
-}
-
-fn old_flows() -> Result<BTreeMap<String, Vec<OldFlow>>> {
-    Ok(serde_json::from_slice(&fs::read(sample("flows.json"))?)?)
+/// The collector of the sample's cluster read nothing, so its events were left in the spools.
+fn expect_sent_again(lab: &TestLab, flows: &[OldFlow]) -> Result<()> {
+    wait::until("the old events to be sent again", || {
+        let records = BlockRecord::all(lab)?;
+        let was_sent = |flow: &&OldFlow| {
+            let is_old = |it: &BlockRecord| flow.at.parse().is_ok_and(|at| it.time <= at);
+            records
+                .iter()
+                .any(|it| it.covers(flow.external) && it.subscriber == *flow.inside.ip() && is_old(it))
+        };
+        let sent = flows.iter().filter(was_sent).count();
+        ensure!(sent == flows.len(), "only {sent} were");
+        Ok(())
+    })
 }
 
 fn parse(json: &str) -> Result<Value> {
@@ -275,21 +281,34 @@ fn parse(json: &str) -> Result<Value> {
 }
 
 /// A lab whose nodes are stopped, and whose files and etcd are the sample's.
-fn lab_with_sample(nodes: usize) -> Result<TestLab> {
-    // That release's files have no `[etcd]`, so its etcd counts as the user's own.
+fn lab_with_sample(name: &str, nodes: usize) -> Result<TestLab> {
     let lab = TestLab::exactly(&Spec { manages_etcd: false, ..spec(nodes, &[])? })?;
     let cluster = lab.cluster();
     Daemon::signal_all(
         &(0..nodes).map(|node| cluster.node_daemon(node)).collect::<Vec<_>>(),
         Signal::SIGKILL,
     )?;
-    run(command("cp").arg("-R").arg(sample(".")).arg(cluster.site().directory()))?;
-    let text = fs::read_to_string(sample("etcd.txt"))?;
-    let pairs = text.lines().filter_map(|line| line.strip_prefix(PREFIX)?.split_once(' '));
-    let mut keys: Keys = pairs.map(|(key, value)| (key.to_owned(), value.to_owned())).collect();
+    run(command("cp").arg("-R").arg(sample(name).join(".")).arg(cluster.site().directory()))?;
+    // The lab's etcd counts as the user's own, since no guard of it has the sample's key.
+    for file in (0..nodes).map(|node| cluster.config_file(node)) {
+        let mut config: toml::Table = fs::read_to_string(&file)?.parse()?;
+        config.remove("etcd");
+        fs::write(file, config.to_string())?;
+    }
+    let text = fs::read_to_string(sample(name).join("etcd.txt"))?;
+    let under = |prefix| {
+        let pairs = text.lines().filter_map(|line| line.strip_prefix(prefix)?.split_once(' '));
+        pairs.map(|(key, value)| (key.to_owned(), value.to_owned())).collect::<Keys>()
+    };
+    let mut keys = under(PREFIX);
     // Or this would be a restored etcd.
     let header = with_etcd(&lab, async |mut client| Ok(client.member_list().await?.take_header()))?;
-    keys.insert("identity".to_owned(), header.context("no header")?.cluster_id().to_string());
+    let identity = parse(&keys["identity"])?;
+    let [old, new] =
+        [identity.get("etcd").unwrap_or(&identity), &json!(header.context("no header")?.cluster_id())]
+            .map(Value::to_string);
+    keys.insert("identity".to_owned(), keys["identity"].replace(&old, &new));
+    write_under(&lab, HISTORY, &under(HISTORY))?;
     write_keys(&lab, &keys)?;
     Ok(lab)
 }
@@ -317,11 +336,15 @@ fn read_keys(lab: &TestLab) -> Result<Keys> {
 
 /// In place of all that the cluster has.
 fn write_keys(lab: &TestLab, keys: &Keys) -> Result<()> {
-    let put = |(key, value): (&String, &String)| TxnOp::put(format!("{PREFIX}{key}"), value.as_str(), None);
+    write_under(lab, PREFIX, keys)
+}
+
+fn write_under(lab: &TestLab, prefix: &str, keys: &Keys) -> Result<()> {
+    let put = |(key, value): (&String, &String)| TxnOp::put(format!("{prefix}{key}"), value.as_str(), None);
     let puts: Vec<_> = keys.iter().map(put).collect();
     wait::until("etcd to take the keys", || {
         with_etcd(lab, async |mut client| {
-            client.delete(PREFIX, Some(DeleteOptions::new().with_prefix())).await?;
+            client.delete(prefix, Some(DeleteOptions::new().with_prefix())).await?;
             for puts in puts.chunks(100) {
                 client.txn(Txn::new().and_then(puts)).await?;
             }
