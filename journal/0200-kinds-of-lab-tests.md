@@ -20,7 +20,7 @@ The reverse is not: a test with no fault can still take a strict lab, and a calm
 ## Calm
 A node gives up a peer after 3 s, both ends of BFD wait for 3 s, and etcd elects after 2 s. Each such lab takes about 3 s longer to start, for etcd's first election, and needs two CPUs where it had four. Keel rightly warns of these timers, so a calm lab's wait for no warning passes over those.
 
-A search of each test and the functions that it calls found 40 with no fault, of 356 that start a lab. We had expected 70. Most tests of a feature go through a kill, as they should, and those that drop TCP or break a disk stay strict too.
+A search of each test and the functions that it calls found 39 with no fault, of about 355 that start a lab. We had expected 70. Most tests of a feature go through a kill, as they should, and those that drop TCP or break a disk stay strict too.
 
 **The calm lab's own test found a bug.** It stops a server for a second, and the node then [took its worker for hung](bugs/long-timeout-takes-a-stall-for-a-hang.md). So long timeouts alone would have helped little.
 One worker that is kept from its CPU for 250 ms, while its node's other threads run, is still given up, whatever the timeouts.
@@ -28,8 +28,18 @@ One worker that is kept from its CPU for 250 ms, while its node's other threads 
 ## Timed
 15 tests watch the machine's stalls, and one runs at a time. The nodes and their etcd have four CPUs, as the whole lab had. Routers, cards, clients and floods have four others. `overload` still puts its flood on the workers' CPU, since that is how it overloads them.
 
+That gives `floods::on_memif` back the flood that it [lost](bugs/lab-floods-starve-the-labs-own-hardware.md#cost) when the lab's cards got a real-time priority. Each row is three runs of 24 floods, in thousands of frames sent a second, with the `quick` programs, on CPUs that at most builds of idle priority shared. The last two rows were run alternately.
+
+| | Weakest flood | Mean | Peak |
+|---|---|---|---|
+| Four CPUs for all, cards and routers at ordinary priority, as at first | 28 to 33 | 214 to 226 | 397 to 487 |
+| The same with real-time priority | 24 to 25 | 184 to 227 | 334 to 409 |
+| **Eight CPUs, the nodes apart** | 44 to 65 | 251 to 351 | 444 to 601 |
+
+The 15 take under four minutes in all.
+
 Should a timed test have the whole machine? Other labs can reach it through the kernel's lock on routes and links, which BIRD needs for a takeover. Beside two labs of short tests, a request that takes that lock waited for over 20 ms during 0.6% of the time, and for 58 ms at worst.
-The promise leaves about 170 ms to spare, and running alone would add about five minutes. So they run beside the others, and start first, while few CPUs are in use.
+The promise leaves about 170 ms to spare, and running alone would add about four minutes. So they run beside the others, and start first, while few CPUs are in use.
 
 ## More CPUs, if the host has them
 0099 found that 32 virtual CPUs may get the time of 15 to 20, and so ran four tests at most. The runner now counts CPUs. Up to 16 its rule is as it was. It goes beyond that, by four in ten seconds, only while no test loses over 5% to the hypervisor, and returns to 16 when one does.
@@ -52,6 +62,7 @@ A true pause of a copy is not to be had from outside. Its records ride in the lo
 | **40 Mbit/s, with the rounds that ship** | 6 s | A queue of 7 ms while the test needs it |
 
 Left alone on that last link, the queue crept up to 50 ms in five seconds, and the path was reported as slow. That was not traced.
+With the throttle, each of the three passed six times in six: twice on three CPUs, and once while a CPU was taken for 12 to 100 ms about every second. It is still a race, but of half a second against six.
 
 Loops that remain raise a flood until it is heavy enough, or repeat a request that etcd may refuse during an election. `scripts/test-tutorial` repeats an operator's command likewise.
 
