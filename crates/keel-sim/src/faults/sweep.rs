@@ -16,6 +16,8 @@ use crate::{MILLISECOND, Promise, SECOND, Verdict, broken, play};
 
 /// A query is sent in each, and the timeout is twenty of them.
 const STEP: u64 = 100 * MILLISECOND;
+/// So many ports rest at a time. Sleepers end all together, and theirs are no sign of the sweep.
+const RESTING: usize = 3;
 const LISTENER: SocketAddrV4 = SocketAddrV4::new(FIRST_SUBSCRIBER, 999);
 const STREAMER: SocketAddrV4 = SocketAddrV4::new(*SERVER.ip(), 5004);
 
@@ -62,7 +64,7 @@ impl World {
                 self.start(node);
             }
             self.run_for(STEP)?;
-            most = most.max(self.holders_of_ports().len());
+            most = most.max(self.holders_of_ports().iter().filter(|it| !it.is_resting()).count() + RESTING);
         }
         assert!(crashes >= 8, "the owner has crashed only {crashes} times");
         // Queries alone take 23 ports, and some more while a new owner's clock makes up for the takeover.
