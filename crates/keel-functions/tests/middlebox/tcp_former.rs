@@ -1,5 +1,7 @@
 //! The numbers of a connection that was replaced let nothing in once another has opened, and its record does not leak.
 
+use std::net::SocketAddrV4;
+
 use keel_functions::{DropReason, Flow};
 use keel_state::{Record, ShardId, Side};
 use rand::rngs::StdRng;
@@ -425,26 +427,74 @@ fn syns_from_outside_end_no_former_connection_after_a_change_of_bypass() {
     assert_server_must_wait(&mut tcp, FIRST);
 }
 
-#[test]
-fn a_new_connection_keeps_the_translation_of_a_flow_that_may_live_and_is_bypassed_once_that_has_ended() {
-    let shared = "nat.mapping = 'endpoint-independent'\nnat.filtering = 'address-dependent'";
-    for (settings, count, is_killed) in
-        ["", shared].into_iter().flat_map(|it| [(it, 0, true), (it, 1, false), (it, 4, true), (it, 4, false)])
-    {
-        let (mut tcp, new) = (Connection::established(settings), [78, 900_000_001]);
+/// The numbers of a connection that opens after a change of `nat.bypass`.
+const NEW: [u32; 2] = [78, 900_000_001];
+
+/// In each kind of NAT, a flow that has had `count` more handshakes, and then that connection. Each comes with its external end.
+fn reopened_after_bypass(count: u32) -> [(Connection, SocketAddrV4); 2] {
+    ["", "nat.mapping = 'endpoint-independent'\nnat.filtering = 'address-dependent'"].map(|settings| {
+        let mut tcp = Connection::established(settings);
         shake_hands(&mut tcp, count, true);
         let external = tcp.rig.records().iter().find(|it| it.is_flow()).unwrap().external();
         bypass(&mut tcp, settings);
-        assert_eq!(tcp.rig.outbound(&Tcp::syn(new[0] - 1).between(CLIENT, SERVER)), Ok(external));
-        assert_eq!((tcp.server(answer(new)), tcp.client(from_client(new))), (PASS, PASS));
-        if is_killed {
-            tcp.rig.end_flows(|_| true);
-        } else {
-            assert_eq!(tcp.client(Tcp::rst(new[0])), PASS);
-            tcp.rig.wait(7442.0);
+        assert_eq!(tcp.rig.outbound(&Tcp::syn(NEW[0] - 1).between(CLIENT, SERVER)), Ok(external));
+        assert_eq!((tcp.server(answer(NEW)), tcp.client(from_client(NEW))), (PASS, PASS));
+        (tcp, external)
+    })
+}
+
+fn assert_is_bypassed(mut tcp: Connection) {
+    assert_eq!(tcp.rig.outbound(&Tcp::syn(99).between(CLIENT, SERVER)), Ok(CLIENT));
+    assert_eq!(tcp.rig.records().iter().filter(|it| !it.is_resting()).count(), 1);
+}
+
+/// The numbers of the connection before [`NEW`].
+fn last_of(count: u32) -> [u32; 2] {
+    if count == 0 { FIRST } else { OTHER.map(|it| it + count * 10_000_000) }
+}
+
+#[test]
+fn a_new_connection_keeps_the_translation_of_a_flow_that_may_live_and_is_bypassed_once_that_is_killed() {
+    for (mut tcp, _) in [0, 4].into_iter().flat_map(reopened_after_bypass) {
+        tcp.rig.end_flows(|_| true);
+        assert_is_bypassed(tcp);
+    }
+}
+
+#[test]
+fn a_flow_is_bypassed_a_closing_timeout_after_each_of_its_connections_was_reset() {
+    for count in [0, 1, 3] {
+        for (mut tcp, _) in reopened_after_bypass(count) {
+            for [next, _] in (0..=count).map(last_of).chain([NEW]) {
+                assert_eq!(tcp.client(Tcp::rst(next)), PASS);
+            }
+            tcp.rig.wait(242.0);
+            assert_is_bypassed(tcp);
         }
-        assert_eq!(tcp.rig.outbound(&Tcp::syn(99).between(CLIENT, SERVER)), Ok(CLIENT));
-        assert_eq!(tcp.rig.records().iter().filter(|it| !it.is_resting()).count(), 1);
+    }
+}
+
+/// It is the subscriber's to go on with until then, and the outside's only after that.
+#[test]
+fn a_replaced_connection_keeps_the_translation_for_its_own_timeout_and_no_longer() {
+    for (count, quiet_s) in [1, 4].into_iter().flat_map(|it| [242.0, 3600.0, 7439.0, 7441.0].map(|s| (it, s)))
+    {
+        for (mut tcp, external) in reopened_after_bypass(count) {
+            assert_eq!(tcp.client(Tcp::rst(NEW[0])), PASS);
+            tcp.rig.wait(quiet_s);
+            let records = tcp.rig.records();
+            for numbers in (0..=count).map(last_of).chain([NEW]) {
+                assert!(tcp.server(from_server(numbers).data(1)).is_err(), "{numbers:?} after {quiet_s} s");
+            }
+            assert_eq!(tcp.rig.records(), records);
+            if quiet_s > 7440.0 {
+                assert_is_bypassed(tcp);
+                continue;
+            }
+            assert_eq!(tcp.rig.outbound(&from_client(last_of(count)).between(CLIENT, SERVER)), Ok(external));
+            assert_eq!(tcp.server(from_server(last_of(count)).data(1)), PASS);
+            assert_eq!(tcp.rig.outbound(&Tcp::syn(99).between(CLIENT, SERVER)), Ok(external));
+        }
     }
 }
 
