@@ -3,7 +3,8 @@
 //! A segment in the window may be forged or stale, and its receiver may ignore it (RFC 5961, section 3), with a challenge
 //! or without. To hold a dead connection for too long costs a record, but to end a live one loses it. So a FIN or an RST is
 //! believed only at a number where its receiver is known to obey it. An RST that its receiver must either obey or challenge
-//! is believed *provisionally*, until any other segment passes (RFC 7857, section 2.2).
+//! is believed *provisionally*, until any other segment passes (RFC 7857, section 2.2). From outside, that only lets a new connection
+//! have the ports: the old one keeps its timeout and its place.
 //!
 //! This decides only the timeout, and the limit that the connection counts against. One that goes on after all needs room there.
 //! `journal/0058-which-rsts-are-believed.md` has the reasons.

@@ -4,6 +4,7 @@
 //! Hosts limit how often they challenge. So an end is only sure to challenge an RST ahead of the next number, and only if that
 //! is the first forgery to reach it since the true sender's last segment.
 
+use keel_state::Record;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -20,6 +21,8 @@ struct Story {
     forged_end: [u32; 2],
     /// Whether a forgery in each end's name has passed since that end last sent a segment.
     was_forged: [bool; 2],
+    /// Even an RST that must be challenged may not be. Only the subscriber's challenges are lost so.
+    loses_challenges: bool,
     log: Vec<String>,
 }
 
@@ -85,7 +88,7 @@ impl Story {
             let must_challenge = segment.header.rst && number > next && !self.was_forged[from];
             if self.send(from, segment) {
                 self.was_forged[from] = true;
-                if self.random.random() || must_challenge {
+                if self.random.random() || must_challenge && !self.loses_challenges {
                     self.acknowledge(1 - from);
                 }
             }
@@ -93,7 +96,7 @@ impl Story {
     }
 }
 
-fn tell(seed: u64) {
+fn tell(seed: u64, loses_challenges: bool) {
     let mut tcp = Connection::established(
         "nat.enabled = false\nfirewall.rules = [{ action = 'accept' }]\nflows.max = 8",
     );
@@ -106,9 +109,10 @@ fn tell(seed: u64) {
         has_closed: [false; 2],
         forged_end: next,
         was_forged: [false; 2],
+        loses_challenges,
         log: Vec::new(),
     };
-    let victim = usize::from(!seed.is_multiple_of(3));
+    let victim = usize::from(loses_challenges || !seed.is_multiple_of(3));
     for _ in 0..60 {
         let from = story.random.random_range(0..2);
         match story.random.random_range(0..20) {
@@ -119,7 +123,9 @@ fn tell(seed: u64) {
         }
         // This also compares the backup's record with the owner's.
         let state = story.tcp.state();
-        assert!(["established", "closing"].contains(&state), "seed {seed} is {state}: {:#?}", story.log);
+        let is_open = ["established", "closing"].contains(&state);
+        assert!(is_open || loses_challenges, "seed {seed} is {state}: {:#?}", story.log);
+        assert!(story.tcp.flow().deadline().0 > 7_200_000, "seed {seed} will time out: {:#?}", story.log);
     }
     story.tcp.rig.wait(7200.0);
     (0..2).for_each(|from| story.acknowledge(from));
@@ -127,5 +133,10 @@ fn tell(seed: u64) {
 
 #[test]
 fn nothing_that_both_ends_ignore_ends_or_hinders_a_connection() {
-    (0..1000).for_each(tell);
+    (0..1000).for_each(|seed| tell(seed, false));
+}
+
+#[test]
+fn nothing_from_outside_shortens_its_timeout_though_the_challenges_are_lost() {
+    (0..1000).for_each(|seed| tell(seed, true));
 }

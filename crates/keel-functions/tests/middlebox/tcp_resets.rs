@@ -1,4 +1,5 @@
-//! Every RST that a host obeys gives its flow the closing timeout, and one that a host challenges or ignores does not.
+//! Every RST that a host obeys gives its flow the closing timeout, if it is exact or the subscriber's. One that a host challenges or
+//! ignores does not.
 
 use keel_functions::DropReason;
 
@@ -147,14 +148,15 @@ fn an_rst_from_outside_that_may_be_forged_does_not_cost_a_connection_its_place()
 
 /// The subscriber's challenge is lost, so this looks like a true RST that it has obeyed.
 #[test]
-#[should_panic = "the forgery ended it"]
-fn open_bug_a_quiet_connection_outlasts_a_forged_rst_whose_challenge_is_lost() {
+fn a_quiet_connection_outlasts_a_forged_rst_whose_challenge_is_lost() {
     let [_, mut story] = Story::both("");
     assert!(story.sends(&[Tcp::rst(500)]).lives(), "the forgery ended it");
+    story.tcp.rig.wait(7190.0);
+    assert_eq!(story.sends(&[data(0, 1)]).tcp.state(), "established");
 }
 
 #[test]
-fn an_rst_that_some_host_obeys_without_a_challenge_ends_the_connection() {
+fn an_inexact_rst_that_some_host_obeys_shortens_the_timeout_only_from_inside() {
     let fin = |offset| Tcp::fin(offset).ack(0);
     for (why, sent, acknowledged, rst) in [
         ("Linux: after the data that it holds beyond a hole", vec![data(0, 10), data(20, 10)], Some(10), 30),
@@ -169,7 +171,10 @@ fn an_rst_that_some_host_obeys_without_a_challenge_ends_the_connection() {
         for mut story in Story::both("") {
             story.sends(&sent);
             acknowledged.inspect(|&offset| _ = story.hears(acknowledgement(offset)));
-            assert!(!story.sends(&[Tcp::rst(rst)]).lives(), "{why}");
+            assert_eq!(story.sends(&[Tcp::rst(rst)]).tcp.state(), "reset", "{why}");
+            assert_eq!(story.lives(), story.is_server, "{why}");
+            story.tcp.rig.wait(7200.0);
+            assert_eq!(story.tcp.rig.live_flows(), 0, "{why}");
         }
     }
 }
@@ -229,7 +234,8 @@ fn an_rst_that_follows_another_forgery_needs_no_challenge() {
 fn a_forgery_is_forgotten_once_the_true_end_has_sent_something() {
     for mut story in Story::both("") {
         story.sends(&[Tcp::rst(400)]).hears(acknowledgement(0));
-        assert!(!story.sends(&[data(0, 10), Tcp::rst(500)]).lives());
+        assert_eq!(story.sends(&[data(0, 10), Tcp::rst(500)]).tcp.state(), "reset");
+        assert_eq!(story.lives(), story.is_server);
     }
 }
 
