@@ -210,4 +210,14 @@ impl<E: Endpoint> Headers<E> {
     pub fn clamp_mss(&self, packet: &mut [u8], most: u16) {
         tcp::clamp_mss(packet.get_mut(self.transport_offset.into()..).unwrap_or_default(), most);
     }
+
+    /// Makes a plain segment of the SYN-ACK that these are the headers of, and returns its new ones.
+    #[must_use]
+    pub fn without_syn(mut self, packet: &mut [u8]) -> Self {
+        if let Transport::Tcp(segment) = &mut self.transport {
+            segment.kind = tcp::Kind::Plain;
+            tcp::clear_syn(packet.get_mut(self.transport_offset.into()..).unwrap_or_default());
+        }
+        self
+    }
 }

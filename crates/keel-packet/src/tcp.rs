@@ -188,3 +188,11 @@ pub(crate) fn clamp_mss(segment: &mut [u8], most: u16) {
     }
     header.checksum = Sum::change(old, new).applied_to(header.checksum);
 }
+
+/// Takes the SYN flag off a segment, and mends its checksum.
+pub(crate) fn clear_syn(segment: &mut [u8]) {
+    let Ok((header, _)) = Header::mut_from_prefix(segment) else { return };
+    let old = [header.data_offset, header.flags];
+    header.flags &= !SYN;
+    header.checksum = Sum::change(old, [header.data_offset, header.flags]).applied_to(header.checksum);
+}

@@ -103,8 +103,10 @@ proptest! {
         let mut tcp = Connection::established(&format!("nat.enabled = {nat}\n{rules}"));
         for (from_client, segment) in segments {
             let before = tcp.flow();
+            let refused = tcp.rig.pair.owner().drops().get(OutOfWindow);
             let verdict = if from_client { tcp.client(segment) } else { tcp.server(segment) };
-            prop_assert!(verdict.is_ok() || tcp.flow() == before);
+            let is_challenge = verdict == Err(OutOfWindow) && tcp.rig.pair.owner().drops().get(OutOfWindow) == refused;
+            prop_assert!(verdict.is_ok() || is_challenge || tcp.flow() == before);
         }
     }
 }

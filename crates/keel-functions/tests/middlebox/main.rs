@@ -38,6 +38,7 @@ mod settings;
 mod sharding;
 mod sleep;
 mod taps;
+mod tcp_challenges;
 mod tcp_close;
 mod tcp_collisions;
 mod tcp_forger;

@@ -96,14 +96,20 @@ impl<L: Layout> Rig<L> {
         dropped.map_or_else(|| Ok(left.remove(0).1), Err)
     }
 
+    /// The same, but a SYN-ACK that leaves only as a bare acknowledgement counts as refused.
+    pub fn send_as_it_is(&mut self, side: Side, packet: &[u8]) -> Result<Vec<u8>, DropReason> {
+        let left = self.send(side, packet)?;
+        if wire::has_lost_syn(packet, &left) { Err(DropReason::OutOfWindow) } else { Ok(left) }
+    }
+
     /// Sends a packet from inside, and returns the source that it leaves with.
     pub fn outbound(&mut self, packet: &[u8]) -> Result<SocketAddrV4, DropReason> {
-        self.send(Side::Inside, packet).map(|packet| wire::ends(&packet).0)
+        self.send_as_it_is(Side::Inside, packet).map(|packet| wire::ends(&packet).0)
     }
 
     /// Sends a packet from outside, and returns the destination that it leaves with.
     pub fn inbound(&mut self, packet: &[u8]) -> Result<SocketAddrV4, DropReason> {
-        self.send(Side::Outside, packet).map(|packet| wire::ends(&packet).1)
+        self.send_as_it_is(Side::Outside, packet).map(|packet| wire::ends(&packet).1)
     }
 
     /// Sends a UDP packet to the server, and returns its external end.

@@ -27,7 +27,8 @@ pub fn with_all_ways(changes: &str) -> String {
     realms::with_realms(&format!(
         "ipv6.nat64.prefixes = ['2001:db8:64::/96']\n ipv6.transparent = true
          nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'
-         nat.forwards = [{{ protocol = 'udp', external = '198.18.0.1:80', inside = '100.64.0.8:5000' }}]
+         nat.forwards = [{{ protocol = 'udp', external = '198.18.0.1:80', inside = '100.64.0.8:5000' }},
+                         {{ protocol = 'tcp', external = '198.18.0.1:80', inside = '100.64.0.8:5000' }}]
          subscribers.classes = [{{ name = 'public', prefixes = ['100.65.0.0/16'], translate = false }}]
          firewall.rules = [{{ action = 'accept', direction = 'in' }}]\n {changes}"
     ))
@@ -78,6 +79,14 @@ pub fn udp(from: SocketAddr, to: SocketAddr, payload: &[u8]) -> Vec<u8> {
     match (from, to) {
         (V4(from), V4(to)) => wire::udp_with(from, to, payload),
         (V6(from), V6(to)) => v6::udp_with(from, to, payload),
+        _ => panic!("{from} and {to} are of two families"),
+    }
+}
+
+pub fn tcp(segment: &wire::Tcp, from: SocketAddr, to: SocketAddr) -> Vec<u8> {
+    match (from, to) {
+        (V4(from), V4(to)) => segment.between(from, to),
+        (V6(from), V6(to)) => v6::tcp(segment, from, to),
         _ => panic!("{from} and {to} are of two families"),
     }
 }

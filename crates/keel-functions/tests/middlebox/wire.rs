@@ -116,6 +116,15 @@ pub fn edit_ip(packet: &[u8], edit: impl FnOnce(&mut Ipv4Header)) -> Vec<u8> {
     [&header.to_bytes(), payload].concat()
 }
 
+/// Whether a TCP segment, in either family, was `sent` with SYN and has `left` without.
+pub fn has_lost_syn(sent: &[u8], left: &[u8]) -> bool {
+    let has_syn = |packet| match SlicedPacket::from_ip(packet).ok()?.transport? {
+        TransportSlice::Tcp(tcp) => Some(tcp.syn()),
+        _ => None,
+    };
+    [sent, left].map(has_syn) == [Some(true), Some(false)]
+}
+
 /// A packet's source and destination. An echo's identifier is the port of the end that asks.
 pub fn ends(packet: &[u8]) -> (SocketAddrV4, SocketAddrV4) {
     let (header, _) = Ipv4Header::from_slice(packet).unwrap();

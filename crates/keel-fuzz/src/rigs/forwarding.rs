@@ -117,6 +117,8 @@ fn check_contents(came: &[u8], left: &[u8]) {
         [old, new].map(|payload| payload.split_at(payload.len().min(HEADERS)));
     let is_syn = old.get(13).is_some_and(|flags| flags & 2 != 0);
     let may_differ = |at: usize| match protocol {
+        // A SYN-ACK that challenges a SYN loses that flag.
+        TCP if at == 13 => old[at] & 0x12 == 0x12 && new[at] == old[at] & !2,
         TCP => matches!(at, 0..4 | 16..18) || is_syn && (20..usize::from(old[12] >> 4) * 4).contains(&at),
         UDP => matches!(at, 0..4 | 6..8),
         ICMP if is_error => matches!(at, 2..4 | ICMP_HEADER..),

@@ -63,12 +63,14 @@ pub fn run(input: &[u8]) {
             0 => (Side::Inside, &mut inside, &mut outside, CLIENT, SERVER),
             _ => (Side::Outside, &mut outside, &mut inside, SERVER, external),
         };
-        let (header, scale, len) = segment(choice, bytes, sender, receiver);
+        let (mut header, scale, len) = segment(choice, bytes, sender, receiver);
         let before = middlebox::records(&pair);
         let established = before.iter().any(is_established);
         let Some(left) = middlebox::send(&mut pair, plan, side, &packet(from, to, &header, len), None) else {
             continue;
         };
+        // A SYN-ACK that has lost its SYN is held to the rules of what it has become.
+        header.syn = TcpHeader::from_slice(&left[20..]).expect("the packet was sound").0.syn;
         // A SYN passes wherever it lies, so that an end which has restarted can be told (RFC 5961, section 4). While it waits, so
         // may a refusal, a challenge and the RST that answers that. Their numbers do not become the connection's.
         let is_empty = header.rst || len == 0 && !header.fin;

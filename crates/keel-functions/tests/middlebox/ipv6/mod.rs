@@ -25,11 +25,13 @@ fn rig(changes: &str) -> Rig<Wide> {
 }
 
 impl Rig<Wide> {
-    /// A packet that passes must have changed only in its hop limit, and one that does not must have changed no record.
+    /// A packet that passes must have changed only in its hop limit, and one that does not must have changed no record. A SYN-ACK that
+    /// passes only as a bare acknowledgement counts as refused.
     #[track_caller]
     fn verdict(&mut self, side: Side, packet: &[u8]) -> Result<(), DropReason> {
         let (before, left) = (self.records(), self.send(side, packet));
         match &left {
+            Ok(left) if crate::wire::has_lost_syn(packet, left) => return Err(DropReason::OutOfWindow),
             Ok(left) => assert_eq!(*left, packets::forwarded(packet)),
             Err(_) => assert_eq!(self.records(), before),
         }

@@ -87,7 +87,7 @@ fn ipv6_gets_the_verdicts_of_an_ipv4_firewall_whether_or_not_it_is_parked() {
         for step in steps(seed) {
             ipv4.wait(step.wait_s);
             ipv6.wait(step.wait_s);
-            let verdict = ipv4.send(step.side, &step.in_ipv4(&ipv4)).map(drop);
+            let verdict = ipv4.send_as_it_is(step.side, &step.in_ipv4(&ipv4)).map(drop);
             assert_eq!((ipv6.verdict(step.side, &step.in_ipv6()), states(&ipv6)), (verdict, states(&ipv4)));
             seen.extend(
                 states(&ipv6).iter().map(|&(is_flow, state, ..)| if is_flow { state } else { "former" }),

@@ -45,14 +45,14 @@ fn verdicts_ports_timeouts_and_the_log_are_the_same_through_takeovers() {
             nat44.wait(step.wait_s);
             nat64.wait(step.wait_s);
             let sent = step.in_ipv4(&nat44);
-            let due = nat44.send(step.side, &sent);
+            let due = nat44.send_as_it_is(step.side, &sent);
             if step.side == Inside {
-                let left = nat64.send(Inside, &in_ipv6(&step, ends(&sent).0));
+                let left = nat64.send_as_it_is(Inside, &in_ipv6(&step, ends(&sent).0));
                 let unaged = |due: Vec<u8>| edit_ip(&due, |ip| ip.time_to_live += 1);
                 assert_eq!(due.clone().map(|due| as_sent(&unaged(due), left.as_ref().unwrap())), left);
             } else {
                 assert_eq!(
-                    nat64.send(Outside, &sent),
+                    nat64.send_as_it_is(Outside, &sent),
                     due.clone().map(|due| forwarded(&in_ipv6(&step, ends(&due).1)))
                 );
             }
