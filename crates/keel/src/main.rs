@@ -28,6 +28,8 @@ enum Command {
     Flows(commands::Flows),
     /// Name the subscriber who had an external address and port at some time.
     Who(commands::Who),
+    /// Send the collector the log's events of some period again, from the nodes' disks.
+    Resend(commands::Resend),
     /// Show one subscriber's class, external address, ports, limits and recent drops.
     Subscriber(commands::Subscriber),
     /// List the subscribers with the most flows, blocks of ports or bytes.
@@ -55,6 +57,7 @@ impl Command {
             Self::Node => keel::node::run(config()?),
             Self::Flows(command) => command.run(&config()?),
             Self::Who(command) => return command.run(file),
+            Self::Resend(command) => command.run(&config()?),
             Self::Subscriber(command) => command.run(&config()?),
             Self::Subscribers(command) => command.run(&config()?),
             Self::Pools(command) => command.pools(&config()?),

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use keel_state::ShardId;
 
-use super::directory::{Directory, hour_of_folder};
+use super::directory::{Directory, FLOWS, hour_of_folder};
 use super::{Answer, Excerpt, Located, Search, Subject, Survey};
 
 /// The files of any number of nodes, of any number of clusters.
@@ -30,7 +30,7 @@ impl Archive {
             let (hours, others) =
                 subfolders(folder).with_context(|| format!("cannot read {}", folder.display()))?;
             roots.extend((!hours.is_empty()).then(|| folder.clone()));
-            for inner in others {
+            for inner in others.into_iter().filter(|it| hours.is_empty() || !it.ends_with(FLOWS)) {
                 match subfolders(&inner) {
                     Ok((hours, _)) => roots.extend((!hours.is_empty()).then_some(inner)),
                     Err(error) => not_searched.push(format!("{} ({error})", inner.display())),

@@ -21,7 +21,7 @@ use super::{Entry, Host, LocalDisk, QUEUE, Troubles, gather, runtime};
 use crate::config::Config;
 use crate::process::calendar_ms;
 
-pub(super) type Connection = (Box<dyn Transport>, Box<dyn Format>);
+pub(crate) type Connection = (Box<dyn Transport>, Box<dyn Format>);
 
 /// Finds another way for the first of some entries, and returns those.
 type Lend<'a> = &'a dyn Fn(Vec<Entry>) -> Vec<Entry>;
@@ -49,7 +49,7 @@ pub(super) fn run(
     );
 }
 
-pub(super) fn connect(collector: &str, config: &Config, domain: u32) -> Result<Connection> {
+pub(crate) fn connect(collector: &str, config: &Config, domain: u32) -> Result<Connection> {
     let session = |dialect| Box::new(Session::new(config.plan.clone(), domain, dialect));
     Ok(match config.log.protocol {
         CollectorProtocol::IpfixTcp => (Tcp::connect(collector, None)?, session(Dialect::IpfixStream)),

@@ -17,6 +17,8 @@ use super::{Excerpt, Search, timestamp};
 
 /// Stands for the folder `steps` where an hour is expected. Like the newest hour, it is scrubbed first and never expires.
 pub(super) const STEPS: u64 = u64::MAX;
+/// The folder of [the log of flows](super::flows), which no search reads.
+pub(super) const FLOWS: &str = "flows";
 /// It goes on to the first checkpoint that is an hour later, since a block's next event proves who had it whatever else
 /// is missing. If the disks were down that checkpoint comes late, and this is the limit.
 const LOOK_AHEAD_MS: u64 = 24 * HOUR_MS;

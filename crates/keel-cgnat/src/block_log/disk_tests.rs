@@ -741,7 +741,7 @@ impl Cluster {
     async fn salvage(&self) -> Result<usize> {
         let (last, credentials) = (self.nodes.len() - 1, &credentials());
         let (files, nodes) = (&self.nodes[last].disk.files, &self.members[..last]);
-        Salvage { files, counts_idle: false, nodes, credentials }.run().await
+        Salvage { files, counts_idle: false, flows: FlowStore::new(files, 1), nodes, credentials }.run().await
     }
 }
 

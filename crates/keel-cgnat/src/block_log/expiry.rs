@@ -20,7 +20,7 @@ use keel_state::Time;
 use super::hung::{Hung, Progress};
 use super::time::{HOUR_MS, LOOK_BACK_MS};
 
-const UPTIME: &str = "uptime";
+pub(super) const UPTIME: &str = "uptime";
 const IDLE_SINCE: &str = "idle-since";
 const IDLE_BEFORE: &str = "idle-before";
 
@@ -115,13 +115,13 @@ fn hour_ms(folder: &Path) -> Option<u64> {
 }
 
 /// A number that was cut short has no line feed.
-fn read(path: &Path) -> Option<Duration> {
+pub(super) fn read(path: &Path) -> Option<Duration> {
     let seconds: u32 = fs::read_to_string(path).ok()?.strip_suffix('\n')?.parse().ok()?;
     Some(Duration::from_secs(seconds.into()))
 }
 
 /// In place and at one length, so that neither a crash nor a full disk loses the last reading.
-fn write(path: &Path, uptime: Duration) -> io::Result<()> {
+pub(super) fn write(path: &Path, uptime: Duration) -> io::Result<()> {
     let mut file = File::options().create(true).write(true).truncate(false).open(path)?;
     let line = format!("{:010}\n", uptime.as_secs());
     file.write_all(line.as_bytes())?;

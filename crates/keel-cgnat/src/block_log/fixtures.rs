@@ -39,11 +39,12 @@ pub fn flow(ends: [&str; 3]) -> OpenedFlow {
     OpenedFlow { time_ms: 5, subscriber, protocol, opener, inside, external, remote, nat64_prefix: None }
 }
 
+/// The number is its time.
 pub fn flow_event(number: u32) -> FlowEvent {
     // The protocol that the event has displaced, and the marks of a flow's event.
     let mut record = [0; 64];
     (record[14], record[62], record[63]) = (17, 15, 4 << 5);
-    record[20..24].copy_from_slice(&number.to_be_bytes());
+    record[36..44].copy_from_slice(&u64::from(number).to_ne_bytes());
     FlowEvent::from_report(&record).unwrap()
 }
 

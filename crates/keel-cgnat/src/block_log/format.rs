@@ -3,7 +3,7 @@
 use keel_functions::{BlockEvent, OpenedFlow};
 
 /// Makes the messages of one connection.
-pub(super) trait Format: Send {
+pub(crate) trait Format: Send {
     /// A message with no event in it. It opens the connection, and is sent again whenever an acknowledgement is needed.
     fn probe(&mut self, now_ms: u64) -> Vec<u8>;
 

@@ -50,6 +50,12 @@ impl EventLine {
             number: serial.map(|it| it.number),
         })
     }
+
+    fn event(&self) -> BlockEvent {
+        let &Self { time, event, subscriber, address, first_port, since, .. } = self;
+        let block = SocketAddrV4::new(address, first_port);
+        BlockEvent { time_ms: ms(time), happening: event, since_ms: ms(since), subscriber, block }
+    }
 }
 
 /// It says which blocks the shard had, since the configuration of whoever reads it may differ by then.
@@ -180,15 +186,11 @@ impl Reader {
         if self.needle.find(line).is_none() {
             return Some(Line::OtherEvent(serial));
         }
-        let EventLine { time, event, subscriber, address, first_port, last_port, since, .. } =
-            serde_json::from_slice(line).ok()?;
-        if matches!(self.search, Search::Subscriber(_, sought) if !subscriber.contains(sought)) {
+        let line: EventLine = serde_json::from_slice(line).ok()?;
+        if matches!(self.search, Search::Subscriber(_, sought) if !line.subscriber.contains(sought)) {
             return Some(Line::OtherEvent(serial));
         }
-        let block = SocketAddrV4::new(address, first_port);
-        let event =
-            BlockEvent { time_ms: ms(time), happening: event, since_ms: ms(since), subscriber, block };
-        Some(Line::Event(event, last_port, serial))
+        Some(Line::Event(line.event(), line.last_port, serial))
     }
 
     fn checkpoint(&self, line: CheckpointLine) -> Line {
@@ -312,6 +314,13 @@ impl From<CheckpointLine> for Checkpoint {
 pub(super) fn checkpoint(shard: ShardId, line: &[u8]) -> Option<Checkpoint> {
     line.split_last_chunk().filter(|(before, end)| **end == trailer(shard, before))?;
     serde_json::from_slice::<CheckpointLine>(line).ok().map(Checkpoint::from)
+}
+
+/// The event in a line that is without its line feed, and its block's last port.
+pub(super) fn event(shard: ShardId, line: &[u8]) -> Option<(BlockEvent, u16, Option<Serial>)> {
+    let line: EventLine = serde_json::from_slice(line).ok().filter(|_| is_sound(shard, line))?;
+    let serial = line.log.zip(line.number).map(|(log_ms, number)| Serial { log_ms, number });
+    Some((line.event(), line.last_port, serial))
 }
 
 /// From text that ends with `"log":1,"number":2`.

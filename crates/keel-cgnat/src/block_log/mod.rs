@@ -24,7 +24,6 @@ mod expiry;
 mod files;
 #[cfg(test)]
 mod fixtures;
-mod flow_copies;
 mod flow_fields;
 mod flows;
 mod format;
@@ -42,6 +41,7 @@ mod pace;
 mod peer_calendars;
 mod replay;
 mod requests;
+mod resend;
 mod salvage;
 mod scrub;
 mod sink;
@@ -69,6 +69,7 @@ use keel_state::ShardId;
 pub use self::answer::{Answer, Holding};
 pub use self::archive::Archive;
 pub use self::block::{Block, Search, Subject};
+pub(crate) use self::collector::connect as connect_to_collector;
 pub(crate) use self::contacts::Contacts;
 pub(crate) use self::courier::Courier;
 use self::courier::Inbox;
@@ -76,15 +77,15 @@ pub(crate) use self::directory::folder_name;
 use self::disk::DiskSink;
 pub use self::excerpt::{Excerpt, Present};
 pub use self::files::Files;
-pub(crate) use self::flow_copies::{FlowCopies, KeepFlows};
-use self::flows::FlowSink;
-pub(crate) use self::flows::{FlowEntry, FlowHost};
+use self::flows::FlowLog;
+pub(crate) use self::flows::{FlowEntry, FlowHost, FlowRequest, FlowStore, KeepFlows, ON_DISK_SINCE, Tails};
 pub(crate) use self::known_logs::Marks;
 pub(crate) use self::local::LocalDisk;
 pub use self::locate::Located;
 use self::peer_calendars::PeerCalendars;
 pub(crate) use self::peer_calendars::{medians, read_calendar};
 pub(crate) use self::requests::{NO_LOG, Request, Response};
+pub(crate) use self::resend::{ReadLines, Resending};
 pub(crate) use self::salvage::Salvage;
 use self::scrub::{Debt, Scrubber};
 pub(crate) use self::sink::{Entry, Host};
@@ -107,14 +108,15 @@ const EXPIRE_EVERY: Duration = Duration::from_secs(600);
 pub(crate) struct Reports {
     blocks: Vec<(Sinks, SyncSender<Entry>)>,
     flows: Sender<FlowEntry>,
-    /// `None` if this node has no collector to send them to.
-    pub flow_copies: Option<FlowCopies>,
+    pub flow_tails: Tails,
+    /// `None` if this node has no `log.directory`.
+    pub flow_store: Option<FlowStore>,
 }
 
 /// The other ends of [`Reports`].
 pub(crate) struct Queues(Vec<(Sinks, Receiver<Entry>)>, Receiver<FlowEntry>, Reports);
 
-pub(crate) fn queues(config: &Config) -> (Reports, Queues) {
+pub(crate) fn queues(config: &Config, files: Option<&Files>) -> (Reports, Queues) {
     let sinks =
         [(Sinks::DISK, config.log.directory.is_some()), (Sinks::COLLECTOR, config.log.collector.is_some())];
     let queue = |(sink, _)| {
@@ -123,8 +125,8 @@ pub(crate) fn queues(config: &Config) -> (Reports, Queues) {
     };
     let (senders, receivers) = sinks.into_iter().filter(|(_, wanted)| *wanted).map(queue).unzip();
     let (flows, of_flows) = mpsc::channel();
-    let flow_copies = config.log.collector.as_ref().map(|_| FlowCopies::default());
-    let reports = Reports { blocks: senders, flows, flow_copies };
+    let flow_store = files.map(|files| FlowStore::new(files, config.log.keep_flows_hours));
+    let reports = Reports { blocks: senders, flows, flow_tails: Tails::default(), flow_store };
     (reports.clone(), Queues(receivers, of_flows, reports))
 }
 
@@ -148,15 +150,15 @@ impl Queues {
         self,
         config: &Config,
         me: &Registration,
-        host: &(impl Host + FlowHost),
+        host: &impl FlowHost,
         disk: Option<&LocalDisk>,
         troubles: &Troubles,
         (courier, inbox): (Courier, Inbox),
     ) -> Result<()> {
-        let Self(queues, of_flows, Reports { blocks: senders, flow_copies, .. }) = self;
+        let Self(queues, of_flows, Reports { blocks: senders, flow_tails: tails, flow_store, .. }) = self;
         let for_collector = senders.into_iter().find(|(sink, _)| *sink == Sinks::COLLECTOR);
         // There is no collector without a directory.
-        let Some(disk) = disk else { return Ok(()) };
+        let Some((disk, store)) = disk.zip(flow_store) else { return Ok(()) };
         let stand_in = StandIn::new(courier.clone(), for_collector.map(|(_, it)| it), disk, troubles.clone());
         let parts = (courier.clone(), host.clone(), disk.clone(), stand_in.clone());
         spawn("log-errands", move || {
@@ -166,19 +168,14 @@ impl Queues {
                 tokio::join!(serve, stand_in.watch(&host), stand_in.guard_arrears(&host))
             });
         })?;
-        if let Some((collector, copies)) = config.log.collector.clone().zip(flow_copies) {
-            let (copier, its_host, credentials) = (copies.clone(), host.clone(), config.credentials());
-            spawn("log-flow-copies", move || copier.run(&its_host, &credentials))?;
-            let sink = FlowSink {
-                collector,
-                queue: of_flows,
-                copies,
-                host: host.clone(),
-                troubles: troubles.clone(),
-            };
-            let (config, me) = (config.clone(), me.clone());
-            spawn("log-flows", move || sink.run(&config, &me))?;
+        FlowLog {
+            host: host.clone(),
+            store,
+            tails,
+            credentials: config.credentials(),
+            troubles: troubles.clone(),
         }
+        .start(config, me, of_flows)?;
         for (sink, queue) in queues {
             let (config, me, host, troubles) = (config.clone(), me.clone(), host.clone(), troubles.clone());
             let (disk, stand_in) = (disk.clone(), stand_in.clone());

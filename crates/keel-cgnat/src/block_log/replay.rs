@@ -42,10 +42,6 @@ impl<E: Copy> Unstored<E> {
         self.sent.push_back(event);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.owed.is_empty() && self.sent.is_empty()
-    }
-
     /// Of a connection.
     pub fn handle_end(&mut self) {
         self.owed.append(&mut self.sent);

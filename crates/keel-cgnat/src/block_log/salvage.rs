@@ -12,7 +12,7 @@ use keel_node::admin::Credentials;
 
 use super::directory::{folder_name, hour_of_folder};
 use super::inventory::{FileId, Listing, Page, Query, Reply, digest};
-use super::{Contacts, Files, NO_LOG, line};
+use super::{Contacts, Files, FlowStore, NO_LOG, flows, line};
 
 /// A node that keeps a log.
 struct Disk<'a> {
@@ -28,6 +28,7 @@ pub(crate) struct Salvage<'a> {
     pub files: &'a Files,
     /// Whether the folder's node has counted for how long each hour has been idle.
     pub counts_idle: bool,
+    pub flows: FlowStore,
     pub nodes: &'a [Registration],
     pub credentials: &'a Credentials,
 }
@@ -45,7 +46,8 @@ impl Salvage<'_> {
                 rescued += self.save(FileId { hour, shard }, &keepers).await?;
             }
         }
-        Ok(rescued)
+        let nodes = Vec::from_iter(disks.iter().map(|it| it.node));
+        flows::salvage(&self.flows, &nodes, self.credentials).await.map(|()| rescued)
     }
 
     /// A scrub passes over an hour that it cannot list. Here that could be the last copy.

@@ -10,11 +10,11 @@ use keel_node::node::Handle;
 use keel_state::{ShardId, Standing};
 
 use super::questions;
-use crate::block_log::{CHECKPOINT_EVERY, Contacts, Entry, FlowEntry, FlowHost, Host};
+use crate::block_log::{CHECKPOINT_EVERY, Contacts, Entry, FlowEntry, FlowHost, Host, ON_DISK_SINCE};
 use crate::plan::within;
 
-/// Leaves the worker time for its packets.
-const BETWEEN_CONFIRMATIONS: Duration = Duration::from_millis(1);
+/// Leaves the worker time for its packets. It also bounds the flows that one worker can log in a second.
+const BETWEEN_CONFIRMATIONS: Duration = Duration::from_micros(200);
 /// Of a shard's backlog. Up to this much, events wait in memory, from where the collector gets them only once.
 const DEFER_FROM: f64 = 0.25;
 
@@ -75,6 +75,10 @@ impl<L: Layout> FlowHost for LogHost<L> {
 
     fn logs_flows(&self) -> bool {
         self.plan().logs_flows()
+    }
+
+    async fn keeps_flows_on_disk(&self) -> bool {
+        self.node.format().await.is_some_and(|format| format.runtime >= ON_DISK_SINCE)
     }
 }
 

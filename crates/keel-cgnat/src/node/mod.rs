@@ -3,7 +3,8 @@
 //! | Thread | Does |
 //! |---|---|
 //! | `log-disk`, `log-collector` | take the log of port blocks to the disks and the collector |
-//! | `log-flows` | takes the log of flows to the collector |
+//! | `log-flows`, `log-flows-out` | take the log of flows to the disks, and from there to the collector |
+//! | `log-flows-twins`, `log-flows-files` | keep its cursors and files on two disks, and delete old ones |
 //! | `log-scrub`, `log-expiry` | keep its files on two disks, and delete old ones |
 //! | `bgp` (if configured) | tells BIRD which addresses to announce |
 
@@ -15,6 +16,7 @@ mod log_switch;
 mod questions;
 mod status;
 
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -31,8 +33,8 @@ use tokio::time::timeout;
 use self::log_host::LogHost;
 use crate::admin::{Census, Location, Request, Response, Search, ShardCounts};
 use crate::block_log::{
-    self, Count, Courier, Files, Host, KeepFlows, LocalDisk, Located, Marks, NO_LOG, Reports, Troubles,
-    check_times,
+    self, Count, Courier, Files, FlowRequest, Host, KeepFlows, LocalDisk, Located, Marks, NO_LOG, ReadLines,
+    Reports, Troubles, check_times,
 };
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -66,7 +68,7 @@ pub fn start_extension<L: Layout>(
     let mut log_disk =
         log.clone().map(|files| LocalDisk::new(files, config.log.keep_days, log_troubles.clone()));
     log_disk.iter_mut().for_each(|disk| disk.known_logs.set_cluster(&config.credentials()));
-    let (reports, queues) = block_log::queues(&config);
+    let (reports, queues) = block_log::queues(&config, log.as_ref());
     let (courier, log_mail, inbox) = Courier::new(move |to, datagrams| node.send(to, datagrams));
     queues.start(&config, me, &host, log_disk.as_ref(), &log_troubles, (courier, inbox))?;
     for worker in (0..host.node.workers()).filter(|_| log.is_some()) {
@@ -113,7 +115,17 @@ impl<L: Layout> Extension for Services<L> {
                 return Some(Envelope::reply::<Marks>(&Marks(known.list())));
             }
             if let Some(flows) = request.open() {
-                return Some(Envelope::reply::<KeepFlows>(&self.reports.flow_copies.as_ref()?.keep(flows)));
+                return Some(Envelope::reply::<KeepFlows>(
+                    &self.log.as_ref().map(|_| self.reports.flow_tails.keep(flows))?,
+                ));
+            }
+            if let Some(request) = request.open::<FlowRequest>() {
+                let store = self.reports.flow_store.clone();
+                let work = move |_: &Files| request.answer(&store.context(NO_LOG)?);
+                return Some(Envelope::reply::<FlowRequest>(&self.with_log(work).await?));
+            }
+            if let Some(request) = request.open::<ReadLines>() {
+                return Some(Envelope::reply::<ReadLines>(&self.with_log(|log| request.answer(log)).await?));
             }
             Some(match request.open() {
                 Some(request) => Envelope::reply::<Request>(&self.answer_command(request).await?),
@@ -137,12 +149,15 @@ impl<L: Layout> Extension for Services<L> {
             let mut status =
                 status::of(&shards, self.host.plan().max_subscribers(), self.log_troubles.list());
             status.troubles.extend(forwards::warnings::<L>(&self.host.node).await);
-            if let Some(disk) = &self.log_disk {
+            if let Some((disk, flows)) = self.log_disk.as_ref().zip(self.reports.flow_store.as_ref()) {
                 let owed = disk.arrears.count();
-                status.log_backlog += owed;
+                status.log_backlog += owed + flows.backlog();
                 let is_owing = owed > 0 || self.log_troubles.lacks_collector();
                 status.troubles.extend(is_owing.then(|| FunctionStatus::FILES_OWED.to_owned()));
-                status.troubles.extend(disk.doubt.trouble(&self.host.contacts().await?));
+                let contacts = self.host.contacts().await?;
+                status.troubles.extend(BTreeSet::from_iter(
+                    disk.doubt.trouble(&contacts).into_iter().chain(flows.doubt(&contacts)),
+                ));
             }
             let blind_rule = crate::plan::within(&*self.host.node.plan()).check_far_ends_of_rules().err();
             status.troubles.extend(blind_rule.map(|error| error.to_string()));

@@ -24,10 +24,12 @@ pub use self::bgp::Bgp;
 pub use self::filter::Filter;
 pub(crate) use self::filter::read;
 pub(crate) use self::requirements::lacks_of;
-use crate::block_log::{Files, Salvage};
+use crate::block_log::{Files, FlowStore, Salvage};
 
 const POOL: &str = "nat.pool";
 const TAKES_REALMS: &str = "wire.inside.realms";
+const OVER_UDP: &str = "`log.protocol` is over UDP, so no node can tell if the collector misses events; \
+    use TCP, or watch its sequence numbers and run `keel resend`";
 /// What may follow the value of `nat.enabled` in the cluster's spec.
 pub(crate) const WITH_REALMS: &str = " (with `wire.inside.realms`)";
 /// The longest policy, with the addresses that have been added and retired. What etcd takes beyond that is for the released ones.
@@ -203,7 +205,13 @@ impl function::Plan for NodePlan {
     fn warnings(&self) -> Vec<String> {
         let misplaced = self.plan.check_places_of_forwards().err();
         let misplaced = misplaced.map(|error| format!("in a cluster that this file founds, {error}"));
-        self.plan.dead_rules().into_iter().chain(misplaced).collect()
+        let is_lossy = self.log.collector.is_some() && self.log.protocol.is_udp();
+        self.plan
+            .dead_rules()
+            .into_iter()
+            .chain(misplaced)
+            .chain(is_lossy.then(|| OVER_UDP.to_owned()))
+            .collect()
     }
 
     fn keeps_files(&self) -> bool {
@@ -224,9 +232,10 @@ impl function::Plan for NodePlan {
         folder: PathBuf,
     ) -> Pin<Box<dyn Future<Output = Result<usize>>>> {
         let (files, counts_idle) = (Files::at(folder, self.plan.clone()), self.log.keep_days.is_some());
+        let flows = FlowStore::new(&files, self.log.keep_flows_hours);
         Box::pin(async move {
             let nodes = Vec::from_iter(client.members().iter().filter(|node| !node.gone).cloned());
-            Salvage { files: &files, counts_idle, nodes: &nodes, credentials: client.credentials() }
+            Salvage { files: &files, counts_idle, flows, nodes: &nodes, credentials: client.credentials() }
                 .run()
                 .await
         })

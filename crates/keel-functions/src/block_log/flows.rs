@@ -1,7 +1,7 @@
 //! The events that say that a flow has opened, for the classes that have `log_flows`.
 //!
-//! Such an event waits in the backlog as a block's does, but only for the collector. It is a copy of the flow's record, in which
-//! a *ticket* takes the place of the remote end. That is in both keys, so they are unique even if the same flow opens again.
+//! Such an event waits in the backlog as a block's does, until the node answers for it to the collector. It is a copy of the flow's record,
+//! in which a *ticket* takes the place of the remote end. That is in both keys, so they are unique even if the same flow opens again.
 
 use std::net::SocketAddr;
 

@@ -73,6 +73,7 @@ impl LogPlan {
             _ => {}
         }
         log.keep_days.map(|days| check::count("log.keep_days", days as usize, usize::MAX)).transpose()?;
+        check::count("log.keep_flows_hours", log.keep_flows_hours as usize, usize::MAX)?;
         let backlog = check::count("log.backlog", log.backlog, MAX_RECORDS / 2 * usize::from(shards))?;
         let sinks = Sinks(Sinks::DISK.0 | Sinks::of(log).0);
         Ok(log.is_enabled().then_some(Self { sinks, backlog: backlog.div_ceil(shards.into()) }))

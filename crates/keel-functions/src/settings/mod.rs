@@ -318,6 +318,9 @@ pub struct LogSettings {
     pub backlog: usize,
     /// Older files are deleted.
     pub keep_days: Option<u32>,
+    /// The events of flows, which name destinations, are deleted after so many hours, if the collector has them.
+    #[serde(skip_serializing_if = "is_usual_keep_flows_hours")]
+    pub keep_flows_hours: u32,
 }
 
 /// The format in which a collector takes events, and its transport.
@@ -337,7 +340,16 @@ pub enum CollectorProtocol {
     SyslogTls,
 }
 
+fn is_usual_keep_flows_hours(hours: &u32) -> bool {
+    *hours == LogSettings::default().keep_flows_hours
+}
+
 impl CollectorProtocol {
+    /// Whether nothing acknowledges what is sent.
+    pub fn is_udp(self) -> bool {
+        matches!(self, Self::IpfixUdp | Self::Netflow9Udp)
+    }
+
     pub(crate) fn is_default(&self) -> bool {
         *self == Self::default()
     }
@@ -372,6 +384,7 @@ impl Default for LogSettings {
             tls: None,
             backlog: 1_000_000,
             keep_days: None,
+            keep_flows_hours: 24,
         }
     }
 }

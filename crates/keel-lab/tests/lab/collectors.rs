@@ -5,11 +5,12 @@ use std::fs;
 use std::net::{SocketAddrV4, TcpListener};
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use keel_lab::addresses::{SUBSCRIBERS, Side, host};
-use keel_lab::cluster::issue_certificates;
+use keel_lab::cluster::{issue_certificates, node_name};
 use keel_lab::system::{command, run, wait};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
@@ -17,6 +18,7 @@ use serde_json::Value;
 
 use crate::block_log::{logging_lab, owner_of_first_shard, wait_for_empty_backlog};
 use crate::support::collector::{BlockRecord, COLLECTOR};
+use crate::support::nftables::Table;
 use crate::support::sockets::{deliver, udp};
 use crate::support::{TestLab, server, unique_name};
 
@@ -139,6 +141,81 @@ fn flows_that_a_hung_collector_never_read_outlast_the_node_that_sent_them() -> R
     expect_just_flows_in_syslog(&lab, &seen)
 }
 
+#[test]
+fn flows_that_a_hung_collector_never_read_outlast_a_quick_rolling_restart() -> Result<()> {
+    let lab = logging_lab(POOL, &["log.protocol=syslog-tcp", LOGGED_CLASS])?;
+    let rsyslog = rsyslog(&lab, r#"module(load="imtcp")"#)?;
+    let hung = Running::start(&lab, &rsyslog)?;
+    let mut seen = admit(&lab, 1..11)?;
+    expect_just_flows_in_syslog(&lab, &seen)?;
+    killpg(hung.0, Signal::SIGSTOP)?;
+    seen.extend(admit(&lab, 11..41)?);
+    wait_for_empty_backlog(&lab)?;
+    drop(hung);
+    for node in 0..3 {
+        lab.cluster().stop(node)?;
+        lab.cluster().start_stopped(node)?;
+        lab.cluster().wait_until_protected()?;
+    }
+    let _collector = Running::start(&lab, &rsyslog)?;
+    expect_just_flows_in_syslog(&lab, &seen)
+}
+
+#[test]
+fn flows_outlast_a_dead_collector_and_their_owners_disk_and_are_kept_as_configured() -> Result<()> {
+    let settings = ["log.protocol=syslog-tcp", LOGGED_CLASS, "log.backlog=100", "log.keep_flows_hours=2"];
+    let lab = logging_lab(POOL, &settings)?;
+    // More than the whole backlog.
+    let seen = open(&lab, (5000..5150).map(|port| SocketAddrV4::new(host(SUBSCRIBERS, 1), port)))?;
+    let owner = wait::until("the shard's owner", || owner_of_first_shard(&lab))?;
+    lab.cluster().kill(owner)?;
+    let folder = lab.cluster().site().path("blocks").join(node_name(owner)).join("flows");
+    fs::remove_dir_all(&folder).and_then(|()| fs::create_dir(&folder))?;
+    let _collector = Running::start(&lab, &rsyslog(&lab, r#"module(load="imtcp")"#)?)?;
+    expect_just_flows_in_syslog(&lab, &seen)?;
+
+    let [old, recent] = [3, 1].map(|hours| {
+        folder.join(format!("{}-{:016}.flows", Timestamp::now().as_millisecond() - hours * 3_600_000, 0))
+    });
+    [&old, &recent].into_iter().try_for_each(|file| fs::write(file, ""))?;
+    lab.cluster().restart(owner)?;
+    let is_noted = |file: &Path| file.metadata().is_ok_and(|it| it.len() > 0);
+    wait::until("both to be noted", || {
+        (is_noted(&old) && is_noted(&recent)).then_some(()).context("not yet")
+    })?;
+    lab.cluster().kill(owner)?;
+    fs::write(folder.join("uptime"), format!("{}\n", 3 * 3600))?;
+    lab.cluster().restart(owner)?;
+    wait::until("the old file to be deleted", || (!old.exists()).then_some(()).context("it is there"))?;
+    ensure!(recent.exists(), "a file that is to be kept was deleted");
+    Ok(())
+}
+
+#[test]
+fn udp_is_warned_of_and_nfdump_is_sent_again_what_it_never_got() -> Result<()> {
+    let lab = logging_lab(POOL, &["log.protocol=netflow9-udp", LOGGED_CLASS])?;
+    let checked = lab.cluster().keel()?.args(["check-config", "--other-machine"]).output()?;
+    ensure!(String::from_utf8(checked.stderr)?.contains("warning: `log.protocol` is over UDP"));
+    let _collector = Running::start(&lab, &nfcapd(&lab)?)?;
+    let rule = "chain input { type filter hook input priority 0; iifname != lo udp dport 4739 drop; }";
+    let _lossy = Table::new(&lab.cluster().admin(), rule)?;
+    admit(&lab, 1..11)?;
+    wait::sleep(Duration::from_millis(100))?;
+    let from = Timestamp::now().to_string();
+    let seen = admit(&lab, 11..41)?;
+    wait_for_empty_backlog(&lab)?;
+    lab.cluster().kill(owner_of_first_shard(&lab)?)?;
+
+    let said = wait::until("`keel resend`", || lab.keel(&["resend", "--from", &from]))?;
+    ensure!(said.contains(" the 30 events of blocks and 30 of flows "), "{said}");
+    let names = ["src4_addr", "src_port", "src4_xlt_ip", "src_xlt_port", "dst4_addr", "dst_port"];
+    expect_just_flows(&seen, names, || {
+        Ok(nfdump(&lab)?.into_iter().filter(|it| it["proto"] == 17).collect())
+    })?;
+    ensure!(nfdump(&lab)?.iter().filter(|it| it["nat_event_id"] == "16").count() == 30);
+    Ok(())
+}
+
 fn expect_just_flows_in_syslog(lab: &TestLab, seen: &[Seen]) -> Result<()> {
     let names = ["inside_address", "inside_port", "address", "port", "remote_address", "remote_port"];
     expect_just_flows(seen, names, || {
@@ -234,13 +311,16 @@ fn survive(lab: &TestLab, collector: &str, records: impl Fn() -> Result<Vec<Bloc
 }
 
 fn admit(lab: &TestLab, subscribers: Range<usize>) -> Result<Vec<Seen>> {
+    open(lab, subscribers.map(|number| SocketAddrV4::new(host(SUBSCRIBERS, number), 5000)))
+}
+
+fn open(lab: &TestLab, ends: impl Iterator<Item = SocketAddrV4>) -> Result<Vec<Seen>> {
     let remote = udp(lab, Side::Outside, server(1, 9))?;
-    let send = |number| {
-        let inside = SocketAddrV4::new(host(SUBSCRIBERS, number), 5000);
+    let send = |inside| {
         let external = deliver(&udp(lab, Side::Inside, inside)?, server(1, 9), &remote)?;
         Ok(Seen { inside, external, time: Timestamp::now() })
     };
-    subscribers.map(send).collect()
+    ends.map(send).collect()
 }
 
 fn path(lab: &TestLab, name: &str) -> String {

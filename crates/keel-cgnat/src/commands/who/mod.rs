@@ -6,7 +6,7 @@ mod inquiry;
 mod question;
 mod sheet;
 mod source;
-mod time;
+pub(super) mod time;
 mod words;
 
 use std::collections::VecDeque;

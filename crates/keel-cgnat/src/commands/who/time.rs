@@ -11,7 +11,7 @@ use super::words::{self, Precision};
 /// Of seconds since 1970, from 2001 to 2286.
 const EPOCH_DIGITS: usize = 10;
 /// All the moments that `text` may stand for: without seconds, that is a whole minute. `zone` is for a text that names none.
-pub(super) fn moments(
+pub(crate) fn moments(
     text: &str,
     zone: Option<&TimeZone>,
 ) -> Result<RangeInclusive<Timestamp>, &'static str> {
@@ -75,7 +75,7 @@ fn may_be_stretch(text: &str, moment: Timestamp, given: Option<&TimeZone>) -> bo
 }
 
 /// Reads `UTC`, `+01:00` or `Europe/Berlin`. The database has `EST` and `CET` too, but people write those for other zones as well.
-pub(super) fn zone(text: &str) -> Result<TimeZone, &'static str> {
+pub(crate) fn zone(text: &str) -> Result<TimeZone, &'static str> {
     let by_offset = || {
         let (midnight, _) = parse(&format!("1970-01-02 00:00:00 {text}"), None).ok()?;
         Some(Offset::from_seconds(86_400 - midnight.as_second() as i32).ok()?.to_time_zone())

@@ -1,0 +1,197 @@
+//! The log of flows, from the point where a worker reports an event.
+//!
+//! A node appends its events to a [segment], copies that to a *twin*, and only then has their shards let them go. The collector is
+//! sent the segments, and each has a cursor that says how far it has come. So nothing else need remember what was sent:
+//! after any failure, whoever has a copy goes on from the cursor.
+
+mod export;
+mod format_15;
+mod record;
+mod requests;
+mod segment;
+mod store;
+#[cfg(test)]
+mod tests;
+mod twins;
+mod writer;
+
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use keel_cluster::Registration;
+use keel_functions::FlowEvent;
+use keel_node::admin::Credentials;
+use keel_state::ShardId;
+use tokio::time::sleep;
+
+use self::export::Exporter;
+pub(crate) use self::format_15::{KeepFlows, Tails};
+pub(super) use self::record::Page;
+pub(crate) use self::requests::FlowRequest;
+pub(super) use self::requests::Peer;
+pub(super) use self::segment::Name;
+pub(crate) use self::store::FlowStore;
+use self::twins::Twins;
+use self::writer::Writer;
+use super::collector::connect;
+use super::{GATHER, Host, Troubles, runtime};
+use crate::config::Config;
+use crate::process::{calendar_ms, spawn};
+
+/// The format from which flows are on the disks.
+pub(crate) const ON_DISK_SINCE: u8 = 16;
+/// Added to the node's id. Each connection numbers its records, and over UDP a collector tells them apart only by this.
+const FIRST_DOMAIN: u32 = 1 << u16::BITS;
+const LOG: &str = "the log of flows";
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// After an upgrade is finished, every node has its own events on two disks within this.
+const HANDED_OVER_WITHIN: Duration = Duration::from_secs(60);
+/// A disk that is short of room is warned of until no file has had to go early for so long.
+const SHORT_FOR: Duration = Duration::from_secs(600);
+
+/// An event, and its shard.
+pub(crate) type FlowEntry = (ShardId, FlowEvent);
+
+/// What this log needs of the node.
+pub(crate) trait FlowHost: Host {
+    /// Tells the events' shards that they may let them go.
+    fn confirm_flows(&self, entries: Vec<FlowEntry>);
+
+    /// Whether the newest plan logs any flows.
+    fn logs_flows(&self) -> bool;
+
+    /// Whether the cluster is known to use [`ON_DISK_SINCE`].
+    async fn keeps_flows_on_disk(&self) -> bool;
+}
+
+/// What its threads share.
+#[derive(Clone)]
+pub(super) struct FlowLog<H> {
+    pub host: H,
+    pub store: FlowStore,
+    pub tails: Tails,
+    pub credentials: Credentials,
+    pub troubles: Troubles,
+}
+
+impl<H: FlowHost> FlowLog<H> {
+    /// A node without a collector still keeps the others' events.
+    pub fn start(self, config: &Config, me: &Registration, queue: Receiver<FlowEntry>) -> Result<()> {
+        if let Some(collector) = &config.log.collector {
+            let exporter = self.exporter(collector, config.log.protocol.is_udp());
+            let (config, domain) = (config.clone(), FIRST_DOMAIN + u32::from(me.member.node.0));
+            spawn("log-flows-out", move || exporter.serve(|| connect(&exporter.collector, &config, domain)))?;
+        }
+        let (mut writer, watcher) = (self.writer(), self.clone());
+        spawn("log-flows", move || {
+            runtime().block_on(async {
+                loop {
+                    sleep(GATHER).await;
+                    writer.turn(queue.try_iter().collect()).await;
+                }
+            })
+        })?;
+        spawn("log-flows-twins", move || runtime().block_on(watcher.watch()))?;
+        spawn("log-flows-files", move || runtime().block_on(self.tend()))?;
+        Ok(())
+    }
+
+    fn exporter(&self, collector: &str, is_udp: bool) -> Exporter<H> {
+        let Self { host, store, credentials, troubles, .. } = self.clone();
+        Exporter { collector: collector.to_owned(), is_udp, store, host, credentials, troubles }
+    }
+
+    fn writer(&self) -> Writer<H> {
+        Writer::new(
+            self.host.clone(),
+            self.store.clone(),
+            self.twins(),
+            self.tails.clone(),
+            self.troubles.clone(),
+        )
+    }
+
+    fn twins(&self) -> Twins {
+        Twins::new(self.store.clone(), self.credentials.clone())
+    }
+
+    /// It never waits for this node's disk.
+    async fn watch(&self) {
+        let (twins, mut on_disk_since) = (self.twins(), None);
+        loop {
+            sleep(LOOK_EVERY).await;
+            let Some(contacts) = self.host.contacts().await else { continue };
+            twins.compare(&contacts).await;
+            self.tails.look(&contacts);
+            match on_disk_since {
+                None if self.host.keeps_flows_on_disk().await => on_disk_since = Some(Instant::now()),
+                Some(since) if since.elapsed() >= HANDED_OVER_WITHIN => self.tails.clear(),
+                _ => self.tails.copy(&contacts, &self.credentials).await,
+            }
+        }
+    }
+
+    /// Keeps the files whole, on two disks, and no longer than they are wanted.
+    async fn tend(&self) {
+        let Self { host, store, troubles, .. } = self;
+        let (mut twins, mut uses_disks, mut short_at) = (self.twins(), false, None);
+        loop {
+            let mut outcome = store.load().and(store.expire(store.uptime_s(), calendar_ms()));
+            match store.make_room(|| store.is_short_of_room()) {
+                Ok(true) => short_at = Some(Instant::now()),
+                other => outcome = outcome.and(other.map(drop)),
+            }
+            let short =
+                short_at.filter(|at| at.elapsed() < SHORT_FOR).map(|_| anyhow!("the disk is nearly full"));
+            let consequence = "the oldest files that the collector has are deleted early";
+            troubles.note_of(LOG, "`log.keep_flows_hours`", consequence, &short.map_or(Ok(()), Err));
+            uses_disks = uses_disks || host.keeps_flows_on_disk().await;
+            if uses_disks {
+                outcome = outcome.and(store.save());
+                if let Some(contacts) = host.contacts().await {
+                    let repaired = twins.repair(&contacts).await;
+                    troubles.note_of(
+                        LOG,
+                        "a second disk with earlier events",
+                        "this node has the only copy",
+                        &repaired,
+                    );
+                }
+            }
+            troubles.note_of(
+                LOG,
+                "this node's disk",
+                "events wait in memory until they are delivered",
+                &outcome,
+            );
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+/// Gives two of the `nodes` each segment of a forgotten node's `store` that none of them has whole. They make second copies of the rest.
+pub(super) async fn salvage(
+    store: &FlowStore,
+    nodes: &[&Registration],
+    credentials: &Credentials,
+) -> Result<()> {
+    store.load()?;
+    let kept_from_ms = calendar_ms().saturating_sub(store.keep().as_millis() as u64);
+    let segments = store.select(|it| it.undelivered() > 0 || it.header.times_ms[1] >= kept_from_ms);
+    let mut peers = Vec::new();
+    for node in nodes.iter().filter(|_| !segments.is_empty()) {
+        let listed = Peer::connect(node, credentials).await?.list(0..=u64::MAX).await?;
+        peers.push((*node, std::collections::BTreeMap::from_iter(listed)));
+    }
+    for (name, segment) in segments {
+        peers.sort_by_key(|(_, lengths)| lengths.get(&name).copied());
+        let [.., (second, _), (first, lengths)] = &peers[..] else { unreachable!("there are two") };
+        if lengths.get(&name).copied().unwrap_or(0) < segment.len {
+            for (node, twin) in [(first, second), (second, first)] {
+                Peer::connect(node, credentials).await?.fill(store, name, twin.member).await?;
+            }
+        }
+    }
+    Ok(())
+}

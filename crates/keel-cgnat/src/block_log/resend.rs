@@ -1,0 +1,205 @@
+//! Sends the collector the events of a period again, from the nodes' disks. Over UDP nothing else makes good what it has missed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use keel_cluster::Registration;
+use keel_functions::{Happening, LogEntry, Plan};
+use keel_node::admin::Credentials;
+use keel_node::function::FunctionRequest;
+use serde::{Deserialize, Serialize};
+
+use super::collector::Connection;
+use super::delivery::Deliveries;
+use super::directory::folder_name;
+use super::flows::{Name, Page, Peer};
+use super::format::Format;
+use super::inventory::{self, FileId, Query, Reply};
+use super::ipfix::RECORDS_IN_MESSAGE;
+use super::link::{Link, Watcher};
+use super::requests::ask;
+use super::sink::events_of;
+use super::time::HOUR_MS;
+use super::{Files, GATHER, NO_LOG, line};
+use crate::process::calendar_ms;
+
+/// Asks for the page of a file of blocks that begins at this byte. The answer is its lines, and where the next begins. From format 16 on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadLines(FileId, u64);
+
+impl FunctionRequest for ReadLines {
+    const TOPIC: u8 = 8;
+    type Response = Result<(serde_bytes::ByteBuf, Option<u64>), String>;
+}
+
+impl ReadLines {
+    pub fn answer(self, files: &Files) -> Result<(serde_bytes::ByteBuf, Option<u64>)> {
+        let page = inventory::Page::read(files, self.0, self.1, u64::MAX)?;
+        Ok((Vec::from_iter(page.lines()).concat().into(), page.next))
+    }
+}
+
+/// One run of the command.
+pub(crate) struct Resending<'a> {
+    nodes: &'a [Registration],
+    credentials: &'a Credentials,
+    times: RangeInclusive<u64>,
+    link: Link<(), Unproven>,
+    format: Box<dyn Format>,
+    /// After each event.
+    pause: Duration,
+    /// Why the disks of some nodes could not be read through, by name. Each event is on two.
+    pub unread: BTreeMap<String, String>,
+    /// What is known to be left out.
+    pub omissions: BTreeSet<String>,
+}
+
+/// How many writes are not delivered yet.
+struct Unproven(usize);
+
+impl Watcher<()> for Unproven {
+    fn handle_deliveries(&mut self, delivered: Vec<Vec<()>>) {
+        self.0 -= delivered.len();
+    }
+
+    fn handle_delay(&mut self, _: anyhow::Error, _: &mut Deliveries<()>) {}
+}
+
+impl<'a> Resending<'a> {
+    /// At most so many events are sent `per_second`.
+    pub fn new(
+        nodes: &'a [Registration],
+        credentials: &'a Credentials,
+        times: RangeInclusive<u64>,
+        (transport, format): Connection,
+        per_second: Option<u32>,
+    ) -> Result<Self> {
+        let (link, pause) =
+            (Link::new(transport, Unproven(0)), per_second.map(|it| Duration::from_secs(1) / it));
+        let (pause, unread, omissions) = (pause.unwrap_or_default(), BTreeMap::new(), BTreeSet::new());
+        let mut resending = Self { nodes, credentials, times, link, format, pause, unread, omissions };
+        let probe = resending.format.probe(calendar_ms());
+        resending.send(vec![probe], 0).map(|()| resending)
+    }
+
+    /// Sends each event of a block once, hour by hour. Returns how many there were.
+    pub async fn blocks(&mut self, plan: &Plan) -> Result<usize> {
+        let (mut files, mut count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for node in self.nodes {
+            let listing = Query::Listing.ask(node, self.credentials).await;
+            let Some(Reply::Listing(listing)) = self.take(node, listing) else { continue };
+            for (&hour, listed) in
+                listing.hours.range(self.times.start() / HOUR_MS..=self.times.end() / HOUR_MS)
+            {
+                listed.lengths.keys().for_each(|&shard| files.entry((hour, shard)).or_default().push(node));
+            }
+        }
+        for ((hour, shard), nodes) in files {
+            let mut found = BTreeSet::new();
+            for node in nodes {
+                let mut from = Some(0);
+                while let Some(byte) = from {
+                    let page = ask(node, self.credentials, &ReadLines(FileId { hour, shard }, byte)).await;
+                    let page = page.and_then(|it| it.map_err(|why| anyhow!(why))).context(node.name.clone());
+                    let Some((lines, next)) = self.take(node, page) else { break };
+                    found.extend(lines.split(|&byte| byte == b'\n').filter_map(|it| line::event(shard, it)));
+                    from = next;
+                }
+            }
+            found.retain(|(event, ..)| {
+                event.happening != Happening::Held && self.times.contains(&event.time_ms)
+            });
+            let mut events = Vec::new();
+            for (event, last_port, serial) in found {
+                if plan.logged_block_around(event.block.port()) != Some([event.block.port(), last_port]) {
+                    self.omissions.insert(format!(
+                        "{} has an earlier cluster's blocks, of another size",
+                        folder_name(hour)
+                    ));
+                } else if let Some(serial) = serial {
+                    events.extend(events_of([&(shard, LogEntry::Event(event, serial))]));
+                } else {
+                    events.push(event);
+                }
+            }
+            for events in events.chunks(RECORDS_IN_MESSAGE) {
+                let messages = self.format.events(calendar_ms(), events);
+                self.send(messages, events.len())?;
+            }
+            count += events.len();
+        }
+        Ok(count)
+    }
+
+    /// The same for flows, segment by segment.
+    pub async fn flows(&mut self) -> Result<usize> {
+        let (mut segments, mut count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for node in self.nodes {
+            let listed =
+                async { Peer::connect(node, self.credentials).await?.list(self.times.clone()).await }.await;
+            for (name, len) in self.take(node, listed).unwrap_or_default() {
+                segments.entry(name).or_default().push((node, len));
+            }
+        }
+        for (name, holders) in segments {
+            let (mut offset, end) = (0, holders.iter().map(|&(_, len)| len).max().unwrap_or(0));
+            while offset < end
+                && let Some(Page { mut flows, len, .. }) = self.read(name, offset, &holders).await
+            {
+                flows.retain(|flow| self.times.contains(&flow.time_ms));
+                let messages = self.format.flows(calendar_ms(), &flows);
+                self.send(messages, flows.len())?;
+                (offset, count) = (offset + len, count + flows.len());
+            }
+        }
+        Ok(count)
+    }
+
+    /// From the first disk that has the page whole, or else what is left of it.
+    async fn read(&mut self, name: Name, offset: u64, holders: &[(&Registration, u64)]) -> Option<Page> {
+        let mut damaged = None;
+        for &(node, _) in holders {
+            let page =
+                async { Peer::connect(node, self.credentials).await?.read((name, offset)).await }.await;
+            match self.take(node, page).filter(|page| page.len > 0) {
+                Some(page) if !page.is_damaged => return Some(page),
+                page => damaged = page.or(damaged),
+            }
+        }
+        self.omissions.insert(format!("no disk gave all of {name}"));
+        damaged
+    }
+
+    /// Returns once all that was sent [counts as delivered](super::delivery).
+    pub fn finish(&mut self) -> Result<()> {
+        while self.link.watcher.0 > 0 {
+            std::thread::sleep(GATHER);
+            self.link.look(0).context(COLLECTOR_FAILED)?;
+            if self.link.needs_probe() {
+                self.link.send(vec![self.format.probe(calendar_ms())], None).context(COLLECTOR_FAILED)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, messages: Vec<Vec<u8>>, events: usize) -> Result<()> {
+        let pause = self.pause * events as u32 / messages.len().max(1) as u32;
+        for message in messages.into_iter().filter(|it| !it.is_empty()) {
+            self.link.watcher.0 += 1;
+            if let Err(error) = self.link.send(vec![message], Some(&[])) {
+                bail!("{COLLECTOR_FAILED}: {error:#}");
+            }
+            std::thread::sleep(pause);
+        }
+        Ok(())
+    }
+
+    fn take<T>(&mut self, node: &Registration, answer: Result<T>) -> Option<T> {
+        let note = |why: String| (!why.contains(NO_LOG)).then(|| self.unread.insert(node.name.clone(), why));
+        answer.map_err(|error| format!("{error:#}")).map_err(note).ok()
+    }
+}
+
+const COLLECTOR_FAILED: &str = "the collector has failed, so run this again";
