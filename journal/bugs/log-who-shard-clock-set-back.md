@@ -22,6 +22,10 @@ The log cannot tell this from a calendar that had been slow. So earlier question
 The randomised tests, which draw such losses, were run with hundreds of seeds. On a lab, pauses of up to 1.5 s of the owner and of every node began no era. A backup that is paused for hours was not tried.
 What small losses add up to is in [log-who-skew-of-failovers](log-who-skew-of-failovers.md).
 
-## Why the needless gaps stay
-`open_bug_a_shards_clock_that_has_lost_time_leaves_earlier_answers` cannot be mended in the search. Take a cluster whose calendars were all 14 s slow, and were set right together. Its checkpoints have the same eras and skews as those of a shard that lost 14 s, and the peers agree throughout in both. There an earlier `held` by the logged dates could name the wrong subscriber, though the last calendar is right, which the manual rules out. So the same lines must give `gap` in both.
-Only a third witness would tell them apart: the new owner's boot clock, across the takeover. That would have to be carried in the shard's state. It was not built, since the answer is never wrong.
+## The needless gaps
+Logs that are stored cannot be mended in the search. Take a cluster whose calendars were all 14 s slow, and were set right together. Its checkpoints have the same eras and skews as those of a shard that lost 14 s, and the peers agree throughout in both. There an earlier `held` by the logged dates could name the wrong subscriber, though the last calendar is right, which the manual rules out. So the same lines must give `gap` in both.
+A third witness tells them apart: the new owner's boot clock, across the takeover. It already knew by how much batches had set the shard's clock back. The count of events now leaves that out of the skew, so earlier answers stand. A field in the checkpoint would have said the same, but the count's record has no room for one, and earlier releases would not read it.
+
+The takeover still begins an era. The last owner may have stood still for that long, calendar and all, and dated its last events wrongly.
+
+Tests: `a_shards_clock_that_a_takeover_has_set_back_leaves_earlier_answers` and `a_takeover_that_sets_the_shards_clock_back_hides_no_step_of_the_calendar`, which hold up a real batch. `time_that_a_shards_clock_has_lost_unnoted_makes_gaps` is the stored logs' case.

@@ -85,6 +85,11 @@ impl ShardClock {
         }
     }
 
+    /// By how much batches have set it back since one was last known to be fresh. This node's own clock saw that time pass.
+    pub fn set_back(&self) -> Duration {
+        self.doubt.lost
+    }
+
     /// For a new owner: how much to add to the time for which its shard has not served. A clock that may be ahead makes that an
     /// outage, so that no flow can expire early.
     pub fn take_doubt(&mut self) -> Duration {

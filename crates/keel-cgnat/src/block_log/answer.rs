@@ -84,6 +84,21 @@ impl Answer {
         all
     }
 
+    /// What `judge` makes of an excerpt about one address, which clusters may have handed on while they ran side by side.
+    ///
+    /// Two logs of one time are no sign of a wrong calendar if they are two clusters'. Each must then be whole, and only one may have had a holder.
+    pub fn of_clusters(excerpt: Excerpt, judge: impl Fn(Excerpt) -> Self) -> Self {
+        let (clusters, joint) = (excerpt.by_cluster(), judge(excerpt));
+        if joint.gap != Some(Gap::Calendar) || clusters.len() < 2 {
+            return joint;
+        }
+        let mut telling = clusters.into_iter().map(judge).filter(|it| *it != Self::default());
+        match (telling.next().unwrap_or_default(), telling.next()) {
+            (only, None) if only.gap.is_none() => only,
+            _ => joint,
+        }
+    }
+
     /// Adds the answer for other blocks.
     pub(super) fn merge(&mut self, Self { holders, possible_holders, gap }: Self) {
         self.holders.extend(holders);

@@ -148,7 +148,8 @@ fn add(line: Line, excerpt: &mut Excerpt) -> bool {
             serial.into_iter().for_each(|serial| excerpt.note(serial));
         }
         Line::OtherEvent(serial) => serial.into_iter().for_each(|serial| excerpt.note(serial)),
-        Line::Checkpoint(checkpoint, shards) => {
+        Line::Checkpoint(checkpoint, shards, cluster) => {
+            excerpt.clusters.extend(cluster.map(|cluster| (checkpoint.last.log_ms, cluster)));
             excerpt.shard_counts.extend(shards.map(|shards| (checkpoint.last.log_ms, shards)));
             excerpt.reached_ms = excerpt.reached_ms.max(checkpoint.time_ms);
             excerpt.checkpoints.push(checkpoint);

@@ -16,7 +16,7 @@ pub struct Present {
 }
 
 /// The result of searching one node's files, or several nodes'.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Excerpt {
     /// The block's own, in any order and with any repeats.
     pub(super) events: Vec<(BlockEvent, Option<Serial>)>,
@@ -40,6 +40,9 @@ pub struct Excerpt {
     /// The `cluster.shards` of each log that says so. A node is asked for this apart.
     #[serde(skip)]
     pub shard_counts: BTreeMap<u64, u16>,
+    /// Each log, with each name that it gives its cluster. It has two if the key was rotated. Only an archive is searched for this.
+    #[serde(skip)]
+    pub(super) clusters: BTreeSet<(u64, String)>,
 }
 
 impl Excerpt {
@@ -58,6 +61,35 @@ impl Excerpt {
             all.merge(block);
         }
         all
+    }
+
+    /// What each cluster's logs say. There is nothing if some log does not name its cluster.
+    pub(super) fn by_cluster(&self) -> Vec<Self> {
+        let mut clusters = Vec::<(BTreeSet<&str>, BTreeSet<u64>)>::new();
+        for log_ms in BTreeSet::from_iter(self.checkpoints.iter().map(|it| it.last.log_ms)) {
+            let own = self.clusters.iter().filter(|(of, _)| *of == log_ms).map(|(_, name)| name.as_str());
+            let (own, mut logs) = (BTreeSet::from_iter(own), BTreeSet::from([log_ms]));
+            if own.is_empty() {
+                return Vec::new();
+            }
+            let mut names = own.clone();
+            for (its_names, its_logs) in clusters.extract_if(.., |(names, _)| !names.is_disjoint(&own)) {
+                names.extend(its_names);
+                logs.extend(its_logs);
+            }
+            clusters.push((names, logs));
+        }
+        // A log that is known only by its steps may be any cluster's, so each keeps it.
+        let all: BTreeSet<u64> = clusters.iter().flat_map(|(_, logs)| logs.iter().copied()).collect();
+        let part = |(_, logs): &(_, BTreeSet<u64>)| {
+            let (mut part, is_kept) =
+                (self.clone(), |log_ms| logs.contains(&log_ms) || !all.contains(&log_ms));
+            part.events.retain(|(_, serial)| serial.is_none_or(|it| is_kept(it.log_ms)));
+            part.checkpoints.retain(|it| is_kept(it.last.log_ms));
+            part.steps.retain(|it| is_kept(it.last.log_ms));
+            part
+        };
+        clusters.iter().map(part).collect()
     }
 
     /// Adds what the shard's owner says, in a cluster of so many `shards`.
@@ -88,6 +120,7 @@ impl Excerpt {
         self.present.extend(other.present);
         self.damage.extend(other.damage);
         self.shard_counts.extend(other.shard_counts);
+        self.clusters.extend(other.clusters);
         other
             .numbers
             .into_iter()

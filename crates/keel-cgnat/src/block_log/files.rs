@@ -15,7 +15,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keel_functions::{BlockEvent, Checkpoint, LogEntry, Plan};
+use keel_node::admin::Credentials;
 use keel_state::{ShardId, Time};
+use twox_hash::XxHash3_64;
 
 use super::directory::{Directory, STEPS};
 use super::expiry::{self, Expiry};
@@ -33,6 +35,7 @@ pub(super) const FILES_AT_ONCE: usize = 16;
 pub struct Files {
     directory: Directory,
     pub(super) plan: Arc<Plan>,
+    pub(super) cluster: Arc<str>,
 }
 
 impl Deref for Files {
@@ -46,12 +49,19 @@ impl Deref for Files {
 impl Files {
     /// Those of the node that `config` describes, if it keeps a log.
     pub fn of(config: &Config) -> Option<Self> {
-        Some(Self::at(config.log.directory.as_ref()?.join(&config.node.name), config.plan.clone()))
+        let files = Self::at(config.log.directory.as_ref()?.join(&config.node.name), config.plan.clone());
+        Some(files.in_cluster(&config.credentials()))
     }
 
     /// Those in one node's folder, or in a copy of it.
     pub fn at(root: PathBuf, plan: Arc<Plan>) -> Self {
-        Self { directory: Directory::new(root), plan }
+        Self { directory: Directory::new(root), plan, cluster: Arc::default() }
+    }
+
+    /// The same, with checkpoints that name their cluster. Clusters differ in name or key, so that is `NAME/DIGEST`.
+    pub(super) fn in_cluster(self, Credentials { cluster, keys, .. }: &Credentials) -> Self {
+        let digest = XxHash3_64::oneshot(keys.fingerprints()[0].as_bytes()) as u32;
+        Self { cluster: format!("{cluster}/{digest:08x}").into(), ..self }
     }
 
     /// The same, with the addresses that the pool has gained since.
@@ -71,7 +81,7 @@ impl Files {
         let mut by_file = BTreeMap::<_, Vec<u8>>::new();
         for &(shard, entry) in entries {
             let mut line = Vec::new();
-            line::write(&mut line, &self.plan, shard, entry)?;
+            line::write(&mut line, self, shard, entry)?;
             if let LogEntry::Checkpoint(checkpoint) = entry {
                 self.note_step(shard, checkpoint, &line)?;
             }

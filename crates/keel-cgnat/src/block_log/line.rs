@@ -12,7 +12,7 @@ use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::{Block, Search, Subject, timestamp};
+use super::{Block, Files, Search, Subject, timestamp};
 
 /// Of `,"xxh3":"01234567"}`.
 const TRAILER_LEN: usize = 19;
@@ -81,10 +81,14 @@ struct CheckpointLine {
     /// `cluster.shards`, or 0 where an earlier version wrote the line.
     #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
     shards: u16,
+    /// See [`Files::in_cluster`](super::Files::in_cluster). It is empty where an earlier version wrote the line.
+    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
+    cluster: String,
 }
 
 /// Adds an entry's line to `out`.
-pub(super) fn write(out: &mut Vec<u8>, plan: &Plan, shard: ShardId, entry: LogEntry) -> Result<()> {
+pub(super) fn write(out: &mut Vec<u8>, files: &Files, shard: ShardId, entry: LogEntry) -> Result<()> {
+    let plan = &*files.plan;
     let mut line = match entry {
         LogEntry::Event(event, serial) => {
             serde_json::to_vec(&EventLine::new(plan, &event, Some(serial)).context("no such block")?)?
@@ -112,6 +116,7 @@ pub(super) fn write(out: &mut Vec<u8>, plan: &Plan, shard: ShardId, entry: LogEn
                 first_port,
                 port_block: u32::from(last_port - first_port) + 1,
                 shards: plan.shards(),
+                cluster: files.cluster.to_string(),
             })?
         }
     };
@@ -141,8 +146,8 @@ pub(super) enum Line {
     /// With its block's last port.
     Event(BlockEvent, u16, Option<Serial>),
     OtherEvent(Option<Serial>),
-    /// With the number of shards, if it has that.
-    Checkpoint(Checkpoint, Option<u16>),
+    /// With the number of shards and the cluster, if it has those.
+    Checkpoint(Checkpoint, Option<u16>, Option<String>),
     /// Of a time when the shard had no such block.
     OtherCheckpoint(Checkpoint),
     Damaged,
@@ -193,7 +198,7 @@ impl Reader {
         Some(Line::Event(line.event(), line.last_port, serial))
     }
 
-    fn checkpoint(&self, line: CheckpointLine) -> Line {
+    fn checkpoint(&self, mut line: CheckpointLine) -> Line {
         let is_about_it = match self.search {
             Search::Block(Block { address, ports, .. }) => {
                 line.ports_around(SocketAddrV4::new(address, ports[0])) == Some(ports)
@@ -202,8 +207,9 @@ impl Reader {
             Search::Subscriber(..) => true,
         };
         let shards = Some(line.shards).filter(|&it| it > 0);
+        let cluster = Some(std::mem::take(&mut line.cluster)).filter(|it| !it.is_empty());
         match is_about_it {
-            true => Line::Checkpoint(line.into(), shards),
+            true => Line::Checkpoint(line.into(), shards, cluster),
             false => Line::OtherCheckpoint(line.into()),
         }
     }
@@ -343,7 +349,8 @@ mod tests {
     fn format_sample() {
         keel_samples::check("block-log", |_| {
             let (mut line, (shard, event)) = (Vec::new(), crate::block_log::fixtures::event(1));
-            write(&mut line, &crate::block_log::fixtures::plan(), shard, event).unwrap();
+            write(&mut line, &Files::at("unused".into(), crate::block_log::fixtures::plan()), shard, event)
+                .unwrap();
             [
                 String::from_utf8(line).unwrap(),
                 keel_samples::json::<EventLine>("EventLine"),

@@ -78,7 +78,8 @@ pub struct Checkpoint {
     pub punctual_from_ms: u64,
     /// The era that it is in.
     pub era: Era,
-    /// How much further the calendar has gone than the shard's own clock, since the log began.
+    /// How much further the calendar has gone than the shard's own clock, since the log began, but for the time that
+    /// takeovers are known to have cost that clock.
     pub skew_ms: i64,
     /// How far most of the nodes that the owner last asked were ahead of it. The shard does not keep this: the node
     /// adds it on the way to the disks.

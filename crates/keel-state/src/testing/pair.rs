@@ -107,6 +107,24 @@ impl<F: NetworkFunction> Pair<F> {
         self.publish();
     }
 
+    /// The same, after the owner has died with a last transaction that the network holds up for `delay`.
+    pub fn take_over_after_delay(
+        &mut self,
+        shard: ShardId,
+        delay: Duration,
+        run: impl FnOnce(&mut F, &mut Transaction<'_, F::Record, F::Derived>),
+    ) {
+        self.network.round(self.holder(0), |engine, now, _| _ = engine.transact(now, shard, run));
+        let held_up = std::mem::take(&mut self.network.in_flight);
+        self.network.down.push(self.holder(0));
+        // So that the backup is seen to run meanwhile.
+        (0..delay.as_millis() / 10).for_each(|_| self.network.advance(Duration::from_millis(10)));
+        held_up.iter().for_each(|datagram| self.network.deliver(datagram));
+        self.network.in_flight.clear();
+        self.network.down.pop();
+        self.take_over();
+    }
+
     /// After a panic has been caught: whether it was the owner's. If so, that stays down and its backup takes over.
     pub fn take_over_from_panic(&mut self) -> bool {
         let is_owners = self.network.last_run == self.holder(0);

@@ -222,28 +222,62 @@ fn a_calendar_that_drifted_and_was_slewed_back_blames_nobody() {
     }
 }
 
+/// The log is the same as if none had, so every answer is by the logged dates.
 #[test]
-#[should_panic = ", but Answer"]
-fn open_bug_calendars_that_all_drifted_together_blame_nobody() {
-    let mut shard = Shard::new("all-slewed", 0);
-    for (minute, gain_ms) in (0..).zip([0, 5, 0, -5, 0].into_iter().flat_map(|s| [s * SECOND; 40])) {
-        shard.slew(gain_ms);
-        shard.tick(MINUTE, &[1 + minute / 7]);
-    }
-    shard.gaps();
+fn calendars_that_all_drifted_together_leave_no_trace_and_are_believed() {
+    let [mut steady, drifted] = [0, 5].map(|most| {
+        let mut shard = Shard::new(&format!("all-slewed-{most}"), 0);
+        for (minute, gain_ms) in (0..).zip([0, most, 0, -most, 0].into_iter().flat_map(|s| [s * SECOND; 40]))
+        {
+            shard.slew(gain_ms);
+            shard.tick(MINUTE, &[1 + minute / 7]);
+        }
+        shard
+    });
+    assert!(steady.entries == drifted.entries);
+    assert!(drifted.moments.iter().any(|it| it.error_ms == 200 * SECOND));
+    assert_eq!(steady.gaps()[1..199], [0; 198]);
 }
 
-/// As when the network holds up the last batch of an owner that dies. No calendar is ever wrong.
+/// The network holds up the last batch of an owner that dies, and the calendars are then put forward by `step_ms`.
+fn after_a_late_batch(name: &str, step_ms: i64) -> Shard {
+    let mut shard = Shard::new(name, -step_ms);
+    shard.run(5, &[]);
+    shard.run(5, &[1]);
+    shard.pair.take_over_after_delay(SHARD, Duration::from_secs(14), |function, state| {
+        function.checkpoint(state, Duration::ZERO)
+    });
+    shard.error_ms = 0;
+    shard.run(5, &[1]);
+    shard
+}
+
 #[test]
-#[should_panic = "earlier times have gaps"]
-fn open_bug_a_shards_clock_that_has_lost_time_leaves_earlier_answers() {
+fn a_shards_clock_that_a_takeover_has_set_back_leaves_earlier_answers() {
+    let gaps = after_a_late_batch("late-batch", 0).gaps();
+    assert_eq!([&gaps[1..9], &gaps[11..14]].concat(), [0; 11]);
+}
+
+#[test]
+fn a_takeover_that_sets_the_shards_clock_back_hides_no_step_of_the_calendar() {
+    for step_ms in [14 * SECOND, -14 * SECOND] {
+        let mut shard = after_a_late_batch("late-batch-and-step", step_ms);
+        assert!((shard.present().checkpoint.skew_ms - step_ms).abs() < 100);
+        // The block was assigned then, and by a fast calendar 14 s later.
+        assert_eq!(shard.gaps()[5] > 0, step_ms < 0);
+    }
+}
+
+/// As in the logs of earlier releases, which have the same lines if every calendar was that slow until then.
+#[test]
+fn time_that_a_shards_clock_has_lost_unnoted_makes_gaps() {
     let mut shard = Shard::new("lost-seconds", 0);
     shard.run(5, &[]);
     shard.run(5, &[1]);
-    let before = shard.gaps();
+    assert_eq!(shard.gaps()[5], 0);
     shard.lost_ms = 14 * SECOND;
     shard.run(5, &[1]);
-    assert_eq!(shard.gaps()[..8], before[..8], "earlier times have gaps");
+    assert_eq!(shard.gaps()[5], 1);
 }
 
 /// Too small to begin an era, but they add up to minutes.

@@ -4,10 +4,11 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use keel_functions::{BlockEvent, Checkpoint, Era, Happening, LogEntry, Plan, Serial};
+use keel_node::admin::Credentials;
 use keel_state::ShardId;
 
 use super::MINUTE_MS;
-use crate::block_log::fixtures::Scratch;
+use crate::block_log::fixtures::{Scratch, credentials};
 use crate::block_log::gap::Gap;
 use crate::block_log::{Answer, Archive, Excerpt, Files, timestamp};
 
@@ -55,7 +56,7 @@ fn ask(folder: &Scratch, minute: u64) -> (Vec<(u8, u16, u16)>, Option<Gap>) {
     let times = ms(minute)..=ms(minute);
     let blocks = archive.locate(EXTERNAL.parse().unwrap(), &times).blocks;
     let excerpt = Excerpt::of_port(blocks.into_iter().map(|block| archive.search(block, &times).unwrap()));
-    let Answer { holders, gap, .. } = Answer::new(&excerpt, &times, u64::MAX);
+    let Answer { holders, gap, .. } = Answer::of_clusters(excerpt, |it| Answer::new(&it, &times, u64::MAX));
     (
         holders.iter().map(|it| (it.subscriber.id().to_bits() as u8, it.first_port, it.last_port)).collect(),
         gap,
@@ -108,19 +109,49 @@ fn the_shard_that_had_the_address_before_neither_fills_holes_nor_casts_doubt() {
     assert_eq!(ask(&folder, 17), (vec![(2, 4992, 5055)], None));
 }
 
-/// The first cluster has released the address and runs on. Its checkpoints still list it.
-#[test]
-#[should_panic = "Calendar"]
-fn open_bug_an_address_that_moved_between_running_clusters_is_found_in_their_joint_archive() {
+/// The old cluster runs on, and its checkpoints still list the address. Each comes with a digit of its key, if it names itself.
+fn ask_both(
+    keys: [Option<&str>; 2],
+    edit_old: impl FnOnce(&mut Vec<(ShardId, LogEntry)>),
+) -> (Vec<(u8, u16, u16)>, Option<Gap>) {
     let (folder, plan) = (Scratch::new(), plan(1, "pool = ['198.18.0.0/31']"));
-    Files::at(folder.path().join("new"), plan.clone()).append(&log(&plan, 1, 12, 2)).unwrap();
-    let alone = ask(&folder, 17);
-    assert!(alone == (vec![(2, 4992, 5055)], None), "its own archive does not answer");
+    let files = |name, key: Option<&str>| {
+        let files = Files::at(folder.path().join(name), plan.clone());
+        let Some(key) = key else { return files };
+        files.in_cluster(&Credentials { keys: key.repeat(64).parse().unwrap(), ..credentials() })
+    };
     let idle =
         |time_ms| (ShardId(0), LogEntry::Checkpoint(Checkpoint { time_ms, ..Checkpoint::first(ms(0)) }));
-    let checkpoints = Vec::from_iter((ms(0)..=ms(22)).step_by(10_000).map(idle));
-    Files::at(folder.path().join("old"), plan).append(&checkpoints).unwrap();
-    assert_eq!(ask(&folder, 17), alone);
+    let mut old = Vec::from_iter((ms(0)..=ms(22)).step_by(10_000).map(idle));
+    edit_old(&mut old);
+    files("old", keys[0]).append(&old).unwrap();
+    files("new", keys[1]).append(&log(&plan, 1, 12, 2)).unwrap();
+    ask(&folder, 17)
+}
+
+#[test]
+fn an_address_that_moved_between_running_clusters_is_found_in_their_joint_archive() {
+    assert_eq!(ask_both([Some("a"), Some("b")], |_| {}), (vec![(2, 4992, 5055)], None));
+}
+
+#[test]
+fn two_clusters_make_a_gap_if_both_had_a_holder_or_one_lacks_events() {
+    let plan = plan(1, "pool = ['198.18.0.0/31']");
+    for lost in [0, 1] {
+        let edit = |old: &mut Vec<_>| {
+            *old = log(&plan, 1, 10, 1);
+            old.retain(|it| !matches!(it.1, LogEntry::Event(_, serial) if serial.number == lost));
+        };
+        assert_eq!(ask_both([Some("a"), Some("b")], edit), (vec![], Some(Gap::Calendar)));
+    }
+}
+
+/// One cluster writes the same lines if it loses the shard, and begins its next log by a calendar that is slow.
+#[test]
+fn two_logs_of_one_time_make_a_gap_unless_they_name_two_clusters() {
+    for keys in [[None, None], [None, Some("b")], [Some("a"), Some("a")]] {
+        assert_eq!(ask_both(keys, |_| {}), (vec![], Some(Gap::Calendar)), "{keys:?}");
+    }
 }
 
 #[test]

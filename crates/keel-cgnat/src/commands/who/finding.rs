@@ -32,11 +32,11 @@ impl Finding {
         let ports = if let Some((Search::Block(block), _)) = nearest { Some(block.ports) } else { None };
         let excerpt = Excerpt::of_port(excerpts.into_iter().map(|(_, excerpt)| excerpt));
         let damage = excerpt.damage.iter().cloned().collect();
-        let answer = match question.subject {
+        let judge = |excerpt| match question.subject {
             Subject::Port(_) => Answer::new(&excerpt, &times, calendar_ms()),
             _ => Answer::of_blocks(excerpt, &times, calendar_ms()),
         };
-        Self { ports, damage, ..Self::new(question, answer) }
+        Self { ports, damage, ..Self::new(question, Answer::of_clusters(excerpt, judge)) }
     }
 
     pub fn new(question: Question, answer: Answer) -> Self {
