@@ -40,9 +40,9 @@ impl Upgrade {
         Ok(programs)
     }
 
-    /// Format 16 has the records of 15.
-    fn converts_records(self) -> bool {
-        self == Self::ToNext
+    /// Of so many `flows`. Format 16 rewrites only those whose deadline is even.
+    fn fewest_converted(self, flows: u64) -> u64 {
+        if self == Self::ToNext { flows } else { 1 }
     }
 
     fn formats(self) -> [String; 2] {
@@ -168,7 +168,7 @@ fn a_cluster_is_upgraded_under_load_through_a_kill_and_a_rollback(upgrade: Upgra
         restart_with(&lab, 3, &new)
     })?;
     step("finishing", &|| {
-        let flows = if upgrade.converts_records() { cluster.status()?.flows } else { 0 };
+        let flows = upgrade.fewest_converted(cluster.status()?.flows);
         ensure!(finish(&lab, &new)? as u64 >= flows, "some of {flows} flows were not converted");
         print!("{}", expect_stage(&lab, "finished", &next)?);
         ["status", "flows"]
@@ -234,8 +234,7 @@ fn an_upgrade_is_finished_although_the_command_dies_and_nodes_are_paused_or_kill
     cluster.wait_until_protected_without(3)?;
 
     cluster.kill(2)?;
-    let converted = finish(&lab, &new)?;
-    ensure!((converted > 0) == upgrade.converts_records(), "{converted} records were left to convert");
+    ensure!(finish(&lab, &new)? > 0, "no record was left to convert");
     cluster.resume(3)?;
     cluster.restart(2)?;
     lab.wait_until_settled()?;
