@@ -361,6 +361,10 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.longest_idle_timeout().filter(|_| self.gives_grace())
     }
 
+    fn fixed_lifetime(&self, record: &Flow<L>) -> Option<std::time::Duration> {
+        self.middlebox.fixed_lifetime(record).filter(|_| self.gives_grace())
+    }
+
     fn is_hit_by(&self, record: &Flow<L>, cut: &keel_state::Cut) -> bool {
         self.middlebox.is_hit_by(record, cut)
     }

@@ -9,19 +9,21 @@
 
 use std::time::Duration;
 
+use crate::skips::Skips;
 use crate::{SHORTEST_OUTAGE, Seq, ShardTime, Time};
 
 /// A worker that runs looks at its copies more often than this, and a batch that is not held up takes less.
 const NOTABLE: Duration = Duration::from_millis(100);
 
 /// Tells a shard's age from a node's own clock, with no wall clock involved.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct ShardClock {
     age: Duration,
     at: Time,
     /// When this copy was last seen to run.
     ran_at: Time,
     doubt: Doubt,
+    pub skips: Skips,
 }
 
 /// What has happened since a batch was last known to be fresh.
@@ -40,7 +42,7 @@ struct Doubt {
 impl ShardClock {
     /// For a shard that is at least `age` old at `now`.
     pub fn new(now: Time, age: Duration) -> Self {
-        Self { age, at: now, ran_at: now, doubt: Doubt::default() }
+        Self { age, at: now, ran_at: now, doubt: Doubt::default(), skips: Skips::default() }
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -64,13 +66,21 @@ impl ShardClock {
             self.doubt.ends_with = None;
         }
         self.ran_at = self.ran_at.max(now);
+        self.note_turn(now);
+    }
+
+    /// An owner must call this whenever it has a turn.
+    #[inline]
+    pub fn note_turn(&mut self, now: Time) {
+        self.skips.note_turn(self.age(now));
     }
 
     /// Sets it by a `batch` that gave the shard this `age`. The sender had by then seen this copy acknowledge the log up to `answered`.
     #[inline]
     pub fn follow(&mut self, came_at: Time, age: Duration, batch: Seq, answered: Seq) {
         self.note_running(came_at);
-        if self.doubt.ends_with.is_some_and(|seq| answered >= seq) {
+        let is_answered = self.doubt.ends_with.is_some_and(|seq| answered >= seq);
+        if is_answered {
             self.doubt = Doubt::default();
         }
         // It may have waited for a gap in the log to close.
@@ -79,6 +89,10 @@ impl ShardClock {
         let waited = reckoned.saturating_sub(least).min(self.doubt.paused);
         self.doubt.may_be_ahead = waited >= NOTABLE;
         (self.age, self.at) = (if self.doubt.may_be_ahead { least + waited } else { least }, now);
+        self.skips.note_setting(self.age);
+        if is_answered {
+            self.skips.confirm();
+        }
         self.doubt.lost = (self.doubt.lost + reckoned).saturating_sub(self.age);
         if self.doubt.ends_with.is_none() || reckoned >= self.age + NOTABLE {
             self.doubt.ends_with = Some(batch);
@@ -176,8 +190,8 @@ mod tests {
     fn an_owner_whose_clock_stood_still_is_followed_at_once() {
         let mut copy = Copy::new();
         copy.run(3000);
-        assert_eq!((copy.take(1000, 0), { copy.0 }.take_doubt()), (1000, ms(2000)));
-        assert_eq!((copy.take(1000, 1), { copy.0 }.take_doubt()), (1000, ms(2000)));
+        assert_eq!((copy.take(1000, 0), copy.0.clone().take_doubt()), (1000, ms(2000)));
+        assert_eq!((copy.take(1000, 1), copy.0.clone().take_doubt()), (1000, ms(2000)));
         assert_eq!((copy.take(1000, 1), copy.0.take_doubt()), (1000, ms(0)));
     }
 }

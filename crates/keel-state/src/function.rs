@@ -187,6 +187,13 @@ pub trait NetworkFunction {
         None
     }
 
+    /// For a record that no packet prolongs and that must not end early, such as a port's rest: the longest that it can have been given.
+    /// It then does not count a pause of its owner, which may have been a jump of a clock. A new copy hears of earlier pauses only if
+    /// there is a [`longest_idle_timeout`](Self::longest_idle_timeout).
+    fn fixed_lifetime(&self, _record: &Self::Record) -> Option<std::time::Duration> {
+        None
+    }
+
     /// Whether a `cut` may keep packets from a record that has an [`idle_timeout`](Self::idle_timeout). If so, it is treated as if its shard had stopped.
     fn is_hit_by(&self, _record: &Self::Record, _cut: &Cut) -> bool {
         false

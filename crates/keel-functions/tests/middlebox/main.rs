@@ -4,6 +4,7 @@ mod backup;
 mod block_log;
 mod blocks;
 mod classes;
+mod clocks;
 mod damage;
 mod explain;
 mod fairness;

@@ -204,6 +204,7 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         fn ordinary_kind(&self, parsed: &F::Parsed) -> Option<usize>;
         fn idle_timeout(&self, record: &F::Record) -> Option<Timeout>;
         fn longest_idle_timeout(&self) -> Option<Timeout>;
+        fn fixed_lifetime(&self, record: &F::Record) -> Option<std::time::Duration>;
         fn is_hit_by(&self, record: &F::Record, cut: &keel_state::Cut) -> bool;
         fn may_sleep(&self, record: &F::Record) -> bool;
         fn is_short_of_room(&self, derived: &F::Derived, records: usize) -> bool;

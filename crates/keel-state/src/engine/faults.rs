@@ -69,6 +69,7 @@ impl<F: NetworkFunction> Engine<F> {
     /// Has an owner note whether its shard forwards, by the last [sample](Self::sample_commits). Packets that are only late are no fault.
     pub(super) fn note_service(&mut self, now: Time, shard: ShardId) {
         let Shard { role: Role::Owner(owner), commits, .. } = &mut self.shards[shard.index()] else { return };
+        owner.log.clock.note_turn(now);
         let commits = commits.is_in_time(&owner.log, now, self.settings.hold);
         let longest = self.function.longest_idle_timeout();
         if longest.is_some() {

@@ -90,6 +90,7 @@ impl<F: NetworkFunction> Engine<F> {
         let _stage = Stage::Expire.enter();
         let more = match &mut self.shards[shard.index()].role {
             Role::Owner(owner) => {
+                owner.log.clock.note_turn(now);
                 let most @ 1.. = owner.take_alarms(ALARMS_AT_ONCE, self.settings.log_bytes, &self.function)
                 else {
                     return;

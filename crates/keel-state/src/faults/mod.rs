@@ -106,6 +106,8 @@ pub(crate) struct Faults {
     /// When the last fault of any kind ended, for as long as that can keep a record.
     troubled_at: Option<ShardTime>,
     pub debts: Debts,
+    /// The end and the length in milliseconds of what [may not have passed](crate::skips). It is only carried from owner to owner.
+    pub skipped: Option<(ShardTime, u32)>,
     /// Whether the cluster uses format 16. Before that, any deadline may seem to be credited.
     pub has_format_16: bool,
     /// The faults that have become debts since they were last taken.

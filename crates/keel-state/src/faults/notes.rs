@@ -82,6 +82,8 @@ struct Head {
     served_at: ShardTime,
     /// Each is [`NONE`] if there is none.
     troubled_ago_ms: u32,
+    skipped_ago_ms: u32,
+    skipped_ms: u32,
     breaks_ago_ms: u32,
     breaks_lost_ms: u32,
     breaks_settled_in_ms: u16,
@@ -166,6 +168,7 @@ fn into_faults(head: &Head, noted: &[Noted], now: ShardTime, cuts: &[Cut]) -> Fa
         ago(head.breaks_ago_ms).map(|since| Streak { since, lost_ms: head.breaks_lost_ms, settled_at });
     let mut faults =
         Faults { served_at, breaks, troubled_at: ago(head.troubled_ago_ms), ..Faults::default() };
+    faults.skipped = ago(head.skipped_ago_ms).map(|end| (end, head.skipped_ms));
     let mut unpaid = Vec::new();
     for &Noted { kind, digest: noted, since } in noted {
         let age_ms = now.age_of(since).min(super::OLDEST_FAULT_MS);
@@ -198,6 +201,8 @@ impl Faults {
         let head = Head {
             served_at,
             troubled_ago_ms: ago(self.troubled_at),
+            skipped_ago_ms: ago(self.skipped.map(|(end, _)| end)),
+            skipped_ms: self.skipped.map_or(0, |(_, ms)| ms),
             breaks_ago_ms: ago(self.breaks.map(|it| it.since)),
             breaks_lost_ms: self.breaks.map_or(0, |it| it.lost_ms),
             breaks_settled_in_ms: self

@@ -1,5 +1,7 @@
 //! How an owner ends the records that are due, lets them sleep, and gives them back the time of a fault (rule 9).
 
+use std::time::Duration;
+
 use super::Owner;
 use crate::ahead::in_groups;
 use crate::faults::{self, NOTICE_MS, Service};
@@ -88,6 +90,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         }
         due.truncate(kept);
         let may_keep = self.writer.faults.matter(self.writer.time);
+        let has_skips = !self.log.clock.skips.is_empty();
         let mut expired = 0;
         for (later, group) in in_groups(due, 0) {
             for &slot in later {
@@ -101,7 +104,9 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                     self.put_off.push(slot);
                 } else if self.store.get(slot).filter(has_expired).is_some() {
                     // That was asked again because an expiry before it may have changed it.
-                    if may_keep && self.keep(slot, horizon, function) {
+                    if may_keep && self.keep(slot, horizon, function)
+                        || has_skips && self.keep_for_skips(slot, horizon, function)
+                    {
                         continue;
                     }
                     self.transact(|state| function.expire(state, slot));
@@ -154,6 +159,25 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         };
         self.store.postpone_alarm(slot, horizon.plus_millis(wait_ms));
         true
+    }
+
+    /// The same for a record that lasts for a fixed time, if some of that [may not have passed](crate::skips).
+    #[inline(never)]
+    fn keep_for_skips<F: NetworkFunction<Record = R, Derived = D>>(
+        &mut self,
+        slot: Slot,
+        horizon: ShardTime,
+        function: &F,
+    ) -> bool {
+        let Some(record) = self.store.get(slot) else { return false };
+        let Some(lifetime) = function.fixed_lifetime(record) else { return false };
+        let overdue = Duration::from_millis(self.writer.time.0.wrapping_sub(record.deadline().0).into());
+        let skipped = self.log.clock.skips.since(self.writer.age.saturating_sub(overdue + lifetime));
+        let left_ms = skipped.saturating_sub(overdue).as_millis() as u32;
+        if left_ms > 0 {
+            self.store.postpone_alarm(slot, horizon.plus_millis(left_ms.min(LONGEST_RECHECK_MS)));
+        }
+        left_ms > 0
     }
 
     /// Returns false if the record has to give way. No new flow can find one that bears no mark, so that does once flows open in a table that is nearly full.
@@ -233,6 +257,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         faults.note_service(self.log.clock.time(now), service, longest.filter(|_| has_records));
         faults.debts.settle(self.log.committed());
         if longest.is_some() && faults.has_news(&self.log.notes) {
+            let (clock, millis) =
+                (&self.log.clock, |it: Duration| it.min(ShardTime::MAX_SPAN).as_millis() as u32);
+            let skipped = clock.skips.summary(clock.age(now));
+            faults.skipped =
+                skipped.map(|(ago, length)| (clock.time(now).minus_millis(millis(ago)), millis(length)));
             self.log.notes = faults.notes();
         }
     }

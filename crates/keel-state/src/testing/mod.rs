@@ -61,6 +61,8 @@ pub struct Network<F: NetworkFunction> {
     /// The time on every engine.
     pub now: Time,
     /// When each engine last had a round, or missed one by being down.
+    /// Otherwise an engine is taken to have run throughout a long step of the clock.
+    pub leaps_are_pauses: bool,
     ran_at: Vec<Time>,
     /// How many packets each has been given from the wire, and how many it has sent there.
     taken: Vec<u64>,
@@ -147,6 +149,7 @@ impl<F: NetworkFunction> Network<F> {
             down: Vec::new(),
             may_refuse: false,
             now: Time::default(),
+            leaps_are_pauses: false,
             ran_at: vec![Time::default(); nodes],
             taken: vec![0; nodes],
             transmitted: vec![0; nodes],
@@ -229,7 +232,7 @@ impl<F: NetworkFunction> Network<F> {
         if self.down.contains(&n) {
             return;
         }
-        if leap.as_millis() > crate::time::GRACE_MS.into() {
+        if !self.leaps_are_pauses && leap.as_millis() > crate::time::GRACE_MS.into() {
             self.engines[n].assume_running(leap);
         }
         let emitted_before = self.emitted.len();

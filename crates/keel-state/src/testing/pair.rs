@@ -99,6 +99,13 @@ impl<F: NetworkFunction> Pair<F> {
         self.network.finish_work();
     }
 
+    /// Lets time pass in which no engine runs. To them that is the same as a jump of their clocks.
+    pub fn pause(&mut self, duration: Duration) {
+        self.network.leaps_are_pauses = true;
+        self.advance(duration);
+        self.network.leaps_are_pauses = false;
+    }
+
     /// The backup becomes the owner, and a node with no state becomes its backup and is filled.
     pub fn take_over(&mut self) {
         // The old owner is not listed, so that it forgets its copy as if it had crashed.

@@ -221,43 +221,6 @@ fn no_flow_expires_early_if_the_owners_clock_stood_still_while_the_backup_was_pa
     assert_eq!(shard.count(1), Some(3));
 }
 
-/// The same. A port that began to rest in that batch goes by this clock, and gets no grace.
-#[test]
-#[should_panic = "of the rest are skipped"]
-fn open_bug_no_rest_is_cut_short_if_the_owners_clock_stood_still_while_the_backup_was_paused() {
-    let mut shard = Shard::new();
-    shard.network.inject(0, Side::Inside, [1u32, 0].as_bytes());
-    let stood_at = shard.network.now;
-    let began = shard.owner().owned_time(stood_at, SHARD).unwrap();
-    let woke_at = stood_at + Duration::from_millis(400);
-    shard.network.now = woke_at;
-    shard.network.settle_with(|message| message.to == 1);
-    shard.fail_over();
-    let now = shard.network.now;
-    let passed_ms = ((now.as_nanos() - woke_at.as_nanos()) / 1_000_000) as i32;
-    let skipped_ms = shard.owner().owned_time(now, SHARD).unwrap().millis_since(began) - passed_ms;
-    assert!(skipped_ms <= STEP.as_millis() as i32, "{skipped_ms} ms of the rest are skipped");
-}
-
-/// No time passes for the other nodes. A port's rest goes by this clock, and gets no grace.
-#[test]
-#[should_panic = "of the rest are skipped"]
-fn open_bug_no_rest_is_cut_short_if_the_owners_clock_jumps_forward() {
-    let mut shard = Shard::new();
-    let now = shard.network.now;
-    let began = shard.owner().owned_time(now, SHARD).unwrap();
-    for (step, node) in (1..=100).flat_map(|step| [(step, 1), (step, 0)]) {
-        let network = &mut shard.network;
-        network.now = now + step * STEP + if node == 0 { IDLE } else { Duration::ZERO };
-        network.down = vec![1 - node, 2];
-        std::mem::take(&mut network.in_flight).iter().for_each(|message| network.deliver(message));
-        network.advance(Duration::ZERO);
-    }
-    let now = shard.network.now;
-    let skipped_ms = shard.owner().owned_time(now, SHARD).unwrap().millis_since(began.after(100 * STEP));
-    assert!(skipped_ms <= STEP.as_millis() as i32, "{skipped_ms} ms of the rest are skipped");
-}
-
 /// The packet that would have kept it is lost in the break.
 #[test]
 fn no_flow_expires_in_a_break_of_under_a_second() {
