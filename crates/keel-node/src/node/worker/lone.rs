@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use keel_cluster::Registration;
-use keel_state::{Depot, Engine, Entry, Member, ShardId};
+use keel_state::{Depot, Engine, Entry, Member, NodeId, ShardId};
 
 use super::{Command, Ends, Siblings, Worker};
 use crate::config::Config;
@@ -14,13 +14,15 @@ use crate::node::mailbox::{Sender, mailbox};
 use crate::node::spares::{Spares, TableKind};
 use crate::wire;
 use crate::wire::NextHop;
-use crate::wire::link::{Bound, Link};
+use crate::wire::link::{self, Bound, Link};
 
 /// A node's only worker, with its own sockets. There are no heartbeats, no BFD and no etcd: the caller says what the
 /// node would have learnt from them.
 pub struct LoneWorker<S: Service> {
     worker: Worker<S>,
     mail: Sender<Command>,
+    /// The control thread's link, which on rings resolves the other nodes' addresses.
+    control: (Link, link::Inbox),
 }
 
 impl<S: Service> LoneWorker<S> {
@@ -28,8 +30,9 @@ impl<S: Service> LoneWorker<S> {
     pub fn new(config: &Config, me: Member) -> Result<Self> {
         let (mail, inbox) = mailbox(1024)?;
         let settings = config.wire_settings();
+        let (control, mut lanes) = Bound::all(&settings)?;
         let ends = Ends {
-            link: Link::new(Bound::socket(&settings, Some(0))?, &settings, me),
+            link: Link::new(lanes.remove(0), &settings, me),
             siblings: Siblings::join(vec![inbox.bell()], 0).remove(0),
             depot: Depot::new(config.cluster.shards.into()),
             port: wire::bind(&settings)?.0.into_iter().next().context("the wire has no port")?,
@@ -43,11 +46,12 @@ impl<S: Service> LoneWorker<S> {
             Worker::<S>::new(config, me, 0, ends, Spares::start(config, TableKind::of::<S>(), 1)?);
         S::set_infrastructure(worker.core.engine.function_mut(), &config.infrastructure());
         worker.core.engine.use_format(config.plan.formats().newest);
-        Ok(Self { worker, mail })
+        Ok(Self { worker, mail, control: (Link::new(control, &settings, me), link::Inbox::default()) })
     }
 
-    /// Tells it of another node. Like the next two, this takes effect in the next round.
-    pub fn meet(&self, node: Registration) {
+    /// Tells it of another node. Like the next three, this takes effect in the next round.
+    pub fn meet(&mut self, node: Registration) {
+        self.control.0.meet(&node);
         self.mail.send(Command::Control(keel_cluster::Command::Meet(node)));
     }
 
@@ -59,6 +63,18 @@ impl<S: Service> LoneWorker<S> {
     /// Tells it what is known of each router.
     pub fn set_next_hops(&self, next_hops: Vec<NextHop>) {
         self.mail.send(Command::NextHops(next_hops));
+    }
+
+    /// Tells it for which owners it may park packets.
+    pub fn park_for(&self, owners: Vec<NodeId>) {
+        self.mail.send(Command::Control(keel_cluster::Command::ParkFor(owners)));
+    }
+
+    /// Does the control thread's part of ARP between nodes, if they are on rings.
+    pub fn resolve_peers(&mut self) {
+        let (link, inbox) = &mut self.control;
+        link.read(inbox);
+        link.prepare_to_wait(false);
     }
 
     /// Runs one round.
