@@ -24,9 +24,12 @@ fn history(lab: &TestLab) -> Result<Vec<Value>> {
     Ok(serde_json::from_value(shown["versions"].take())?)
 }
 
+/// But for `nat.placement`, which records where addresses were once put. No rollback undoes that.
 fn settings(lab: &TestLab, version: &[&str]) -> Result<Value> {
     let shown = lab.keel(&[&["policy", "show", "--json"], version].concat())?;
-    Ok(serde_json::from_str::<Value>(&shown)?["settings"].take())
+    let mut settings = serde_json::from_str::<Value>(&shown)?["settings"].take();
+    settings["nat"].as_object_mut().and_then(|nat| nat.remove("placement"));
+    Ok(settings)
 }
 
 #[test]
