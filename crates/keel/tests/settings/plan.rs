@@ -72,6 +72,21 @@ fn realms() -> Table {
     }
 }
 
+/// What only the founding of a cluster reads.
+fn placed() -> Table {
+    toml! {
+        nat.pool = ["198.18.0.0/24", "198.18.1.0/31"]
+        nat.placement = { shards = 48, founding_pool = ["198.18.0.0/24"], added = { "198.18.1.0/31" = 7 }, pinned = [{ subscribers = ["100.64.9.0/24"], shards = [7] }] }
+    }
+}
+
+#[test]
+fn a_placement_is_shown_as_it_was_read() {
+    let plan = plan_of(placed());
+    assert_eq!(Value::try_from(plan.placement()).unwrap(), placed()["nat"]["placement"]);
+    assert_eq!(plan.shard_of_subscriber([100, 64, 9, 1].into()).0, 7);
+}
+
 #[test]
 fn realms_need_a_wire_that_has_room_for_them() {
     let file =
@@ -115,7 +130,7 @@ fn plan_of(changes: Table) -> Arc<Plan> {
 
 #[test]
 fn these_tests_leave_out_no_setting_of_the_network_functions() {
-    let files = [merged(merged(lasting(), policy()), ipv6_policy()), realms()].map(Value::from);
+    let files = [merged(merged(lasting(), policy()), ipv6_policy()), realms(), placed()].map(Value::from);
     for setting in every_setting() {
         let is_the_nodes = ["based_on_version", "node.", "cluster.", "etcd.", "wire.", "bgp.", "fencing."]
             .iter()
