@@ -82,6 +82,26 @@ fn a_spare_stands_in_for_a_dead_member_so_that_etcd_outlasts_the_next() -> Resul
     expect_promises_kept(&lab, traffic)
 }
 
+/// As when a node's address is on a loopback, behind routed links.
+#[test]
+fn members_with_certificates_call_each_other_from_any_address() -> Result<()> {
+    let lab = TestLab::of(&Spec { etcd_tls: true, ..spec(3, &[])? })?;
+    let cluster = lab.cluster();
+    for node in 0..3 {
+        cluster.kill_etcd(node)?;
+        let source = format!("192.0.2.20{node}");
+        let routes = (0..3)
+            .filter(|&peer| peer != node)
+            .map(|peer| format!("route add 192.0.2.1{peer} dev cluster src {source}\n"));
+        cluster
+            .node_namespace(node)
+            .ip(&format!("address add {source}/32 dev cluster\n{}", String::from_iter(routes)))?;
+    }
+    (0..3).try_for_each(|node| cluster.start_etcd(node))?;
+    cluster.wait_for_etcd_members()?;
+    apply_another_policy(&lab)
+}
+
 #[test]
 fn five_members_are_spread_over_the_zones_and_outlast_one() -> Result<()> {
     let zones =

@@ -105,6 +105,8 @@ fn command_line(host: &EtcdHost) -> Vec<String> {
             words.extend(files.map(|(kind, file)| format!("--{side}{kind}-file={}", file.display())));
             words.push(format!("--{side}client-cert-auth"));
         }
+        // etcd calls its peers from whichever address the route gives, and a certificate names only `node.address`.
+        words.push("--experimental-peer-skip-client-san-verification".to_owned());
     }
     words
 }
