@@ -151,3 +151,17 @@ fn copies_that_differ_from_one_owner() {
     let warning = "the copies of 6 shards on n0, n1, n2, n3, n4, n5 differ from their owners' on n7;";
     assert_warns(&summary, &[warning], 6);
 }
+
+#[test]
+fn a_zone_with_etcds_majority_is_named() {
+    let told = |zone, hosts: [usize; 3]| {
+        let Summary { warnings, notes, .. } = summary(zone, |_, status| {
+            status.etcd_members = hosts.map(|n| (format!("n{n}"), crate::admin::EtcdRole::Voter)).into();
+        });
+        let names_it = |text: &String| text.starts_with("zone z1 has etcd's majority, 2 of its 3 members");
+        [warnings.iter().any(names_it), notes.iter().any(names_it), warnings.is_empty()]
+    };
+    assert_eq!(told(16, [0, 16, 32]), [false, false, true]);
+    assert_eq!(told(16, [0, 16, 17]), [true, false, false]);
+    assert_eq!(told(24, [0, 24, 25]), [false, true, true]);
+}

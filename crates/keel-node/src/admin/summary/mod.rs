@@ -1,6 +1,7 @@
 //! The state of the cluster, put together from the nodes that answered.
 
 mod culprits;
+mod etcd_zones;
 #[cfg(test)]
 mod large_tests;
 mod limits;
@@ -225,6 +226,7 @@ impl Summary {
             nodes,
             map,
         }
+        .with_etcd_zones(members)
     }
 
     /// Both lists of warnings, for adding to them.
