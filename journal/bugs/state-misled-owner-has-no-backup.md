@@ -32,6 +32,8 @@ Changed: `misled_owner` now gives the owner's NAT the same wrong plan as its der
 `open_bug_a_shard_has_a_backup_although_its_owners_records_contradict_each_other` now shows an owner that is wrong in two places which agree. One flipped bit in the plan's pool could do the same, since the derived state shares that copy; that was found by reading.
 Nothing on such a node disagrees, and only a third node's opinion could tell it from a backup that is wrong.
 
+That single bit was [closed later](../0196-two-plans-on-a-node.md), by `damage::a_mistake_in_either_of_an_owners_plans_costs_no_backup_its_table_and_no_flow` and `spares::tests::tables_are_never_made_from_the_workers_plan`.
+
 ## Cost
 An owner that has the shard's only complete copy, and meets such damage, now loses the shard at once. It would have gone on without a backup. A backup also stops at the last three checks, as at any damage to its own derived state.
 No format has changed. `keel-count` gives 2,366 instructions for Harborline's average packet, against the record of 2,359. A new UDP flow costs 1.7% more, a new TCP flow 1.1% and an expiry 1.2%. A packet of a live flow is as it was.

@@ -1,6 +1,7 @@
 //! The NAT's part of the plan.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Range;
 use std::time::Duration;
 
 use keel_state::ShardId;
@@ -22,6 +23,8 @@ pub(crate) struct NatPlan {
     /// By address, and then for each shard.
     added: RangeMap<ShardId>,
     added_to: Vec<Vec<Ipv4Addr>>,
+    /// The numbers in `pool` of each shard's addresses.
+    pub shares: Vec<Range<u64>>,
     retired: Addresses,
     released: Addresses,
     pub first_port: u16,
@@ -96,6 +99,7 @@ impl NatPlan {
             pools: Pools::new(&policy.nat, subscribers)?,
             added: RangeMap::new(added).expect("they were checked with the pool"),
             added_to,
+            shares: Vec::new(),
             retired,
             released,
             first_port: settings.first_port,
@@ -114,6 +118,8 @@ impl NatPlan {
 
     /// Tells the pools where their addresses are.
     pub(super) fn note_shards(&mut self, sharding: &Sharding) {
+        self.shares =
+            (0..sharding.shards() as u16).map(|shard| sharding.addresses_of(ShardId(shard))).collect();
         let shard_of = |address| {
             let founding = self.pool.number_of(address).map(|number| sharding.of_address(number));
             founding.or_else(|| self.added.get(address)).filter(|_| !self.retired.contains(address))

@@ -152,7 +152,7 @@ fn an_owner_whose_derived_state_is_misled_stops_and_its_shard_keeps_a_backup() {
     }
 }
 
-/// The owner's plan has the same mistake as its derived state, so nothing on that node disagrees. Subscribers open a flow each
+/// Both of the owner's plans have the same mistake, so nothing on that node disagrees. Subscribers open a flow each
 /// until one does not get through.
 fn misled_owner(right: &str, wrong: &str) -> Rig {
     let mut rig = with_wrong_occupancy(right, wrong);
@@ -179,14 +179,47 @@ fn a_record_that_contradicts_the_others_costs_a_backup_only_its_table() {
     }
 }
 
+/// A node has two plans, and bad memory changes one. Its records are then never in contradiction: it stops, or refuses them.
 #[test]
-#[should_panic = "no backup has the sound flows"]
-fn open_bug_a_table_with_one_contradicting_record_gets_a_backup() {
-    let (right, wrong) = MISTAKES[0];
-    let mut rig = misled_owner(right, wrong);
-    rig.pair.begin_epoch();
-    rig.pair.advance(Duration::from_secs(1));
-    assert!(rig.pair.backup().store(SHARD).is_some(), "no backup has the sound flows");
+fn a_mistake_in_either_of_an_owners_plans_costs_no_backup_its_table_and_no_flow() {
+    let pools = ("nat.pool = ['198.18.0.0/31']", "nat.pool = ['198.18.0.0/29']");
+    for ((right, wrong), is_in_workers) in
+        MISTAKES.into_iter().chain([pools]).flat_map(|it| [(it, false), (it, true)])
+    {
+        let (shards, case) =
+            (1 + u16::from(right == pools.0), format!("{wrong}, in the workers' plan: {is_in_workers}"));
+        let [right, wrong] = [right, wrong].map(|it| Arc::new(Plan::new(settings(it), shards).unwrap()));
+        let (plan, first) = (right.clone(), Arc::new(Mutex::new((!is_in_workers).then(|| wrong.clone()))));
+        let occupancy = move || Occupancy::new(first.lock().unwrap().take().unwrap_or(plan.clone()));
+        let mut rig: Rig = Rig::with_occupancy(shards, right.clone(), occupancy);
+        rig.pair.set_sizing(keel_state::Sizing::new(right.table_size()));
+        rig.pair.expect_refusals();
+        if is_in_workers {
+            rig.pair.owner_mut().function_mut().set_plan(wrong);
+        }
+        let (mut opened, mut stops) = (Vec::new(), 0);
+        for from in (1..100).map(|host| subscriber(host, 1000)) {
+            match catch_unwind(AssertUnwindSafe(|| rig.pair.send(Side::Inside, &udp(from, SERVER)))) {
+                Ok(left) => opened
+                    .extend(left.iter().filter(|it| it.0 == Side::Outside).map(|it| (from, ends(&it.1).0))),
+                Err(_) => {
+                    stops += 1;
+                    assert!(stops == 1 && rig.pair.take_over_from_panic(), "{case}");
+                }
+            }
+            assert_eq!(rig.pair.backup().events().get(Event::VerifyDifferences), 0, "{case}");
+        }
+        rig.pair.begin_epoch();
+        rig.pair.advance(Duration::from_secs(1));
+        assert!(rig.pair.backup().store(SHARD).is_some(), "no backup has the sound flows: {case}");
+        if stops == 0 {
+            rig.pair.take_over();
+        }
+        assert!(!opened.is_empty(), "{case}");
+        for (from, external) in opened {
+            assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(from), "{case}");
+        }
+    }
 }
 
 /// Few blocks pass between many subscribers, while the pool changes and copies are made from the records alone.

@@ -87,6 +87,7 @@ pub(super) struct Spares {
 }
 
 struct Shelf {
+    /// The tables' [own](own_plan).
     plan: Arc<dyn Plan>,
     /// What that gives each table.
     size: TableSize,
@@ -99,6 +100,15 @@ struct Shelf {
 /// How many copies each of `nodes` holds once another has failed.
 fn share_after_failure(shards: usize, copies: usize, nodes: usize) -> usize {
     (copies * shards).div_ceil(nodes.max(3) - 1).min(shards)
+}
+
+/// A plan with the policy of the `workers`' one, and the other settings of `base`, that shares no memory with the first.
+///
+/// An owner makes a record by the workers' plan, and checks it by its table's. Were the two one, a flipped bit would pass that
+/// check, and every backup would give up its table at the record.
+fn own_plan(base: &dyn Plan, workers: Arc<dyn Plan>) -> Arc<dyn Plan> {
+    // A function's own check may depend on more than its settings.
+    base.with_policy(workers.policy()).unwrap_or(workers)
 }
 
 impl Shelf {
@@ -121,7 +131,7 @@ impl Spares {
         let keel_cluster::Settings { shards, copies, .. } = config.control_settings();
         // Until placement says exactly.
         let wanted = share_after_failure(shards, copies, nodes);
-        let shelf = Shelf::new(config.plan.clone(), kind);
+        let shelf = Shelf::new(own_plan(&*config.plan, config.plan.clone()), kind);
         let (size, memory) = (shelf.size, shelf.memory);
         let spares = Self { kind, shelf: Arc::new(Mutex::new(shelf)), has_memory: Arc::default(), news };
         // The workers' CPUs have nothing else to do yet.
@@ -212,10 +222,11 @@ impl Spares {
 
     /// Returns how many spares it has freed, because no shard will want their size.
     fn take_up(&self, plan: Arc<dyn Plan>) -> usize {
-        if plan.policy().version <= self.shelf().plan.policy().version {
+        let last = self.shelf().plan.clone();
+        if plan.policy().version <= last.policy().version {
             return 0;
         }
-        let new = Shelf::new(plan, self.kind);
+        let new = Shelf::new(own_plan(&*last, plan), self.kind);
         let mut shelf = self.shelf();
         let (ready, outdated) =
             shelf.ready.drain(..).partition::<Vec<_>, _>(|table| table.size() == new.size);
@@ -311,9 +322,7 @@ mod tests {
         assert_eq!(tables_with(48), 25);
     }
 
-    /// Four nodes have many more shards than the usual dozen each.
-    #[test]
-    fn a_cluster_with_many_shards_for_each_worker_has_spare_tables() {
+    fn spares_of_four_nodes() -> (Config, Spares) {
         let text = include_str!("../../../../examples/keel.toml").replace("# shards = 48", "shards = 96");
         let config =
             Config::parse::<crate::config::AnyFunction>(&text, |_| Ok("0".repeat(64).parse()?)).unwrap();
@@ -321,6 +330,25 @@ mod tests {
             record: RecordShape { bytes: 8, indexes: 1 },
             make: |_, _| Box::new(crate::testing::table()),
         };
-        assert_eq!(Spares::start(&config, kind, 4).unwrap().shelf().ready.len(), 64);
+        let spares = Spares::start(&config, kind, 4).unwrap();
+        (config, spares)
+    }
+
+    /// Four nodes have many more shards than the usual dozen each.
+    #[test]
+    fn a_cluster_with_many_shards_for_each_worker_has_spare_tables() {
+        assert_eq!(spares_of_four_nodes().1.shelf().ready.len(), 64);
+    }
+
+    #[test]
+    fn tables_are_never_made_from_the_workers_plan() {
+        let (config, spares) = spares_of_four_nodes();
+        assert!(!Arc::ptr_eq(&spares.shelf().plan, &config.plan));
+        let mut policy = config.plan.policy().clone();
+        policy.version += 1;
+        let next = config.plan.with_policy(&policy).unwrap();
+        spares.take_up(next.clone());
+        let own = spares.shelf().plan.clone();
+        assert!(own.policy() == next.policy() && !Arc::ptr_eq(&own, &next));
     }
 }
