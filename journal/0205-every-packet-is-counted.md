@@ -39,6 +39,27 @@ These were found by reading, in working out the balance. With them counted it sh
 | Packets and verdicts in a datagram that the node could not send. Only the datagram was counted, and not as a drop | `drop_unsent_to_peer` |
 | Frames that went stale in a sending ring, and were spoiled there | `drop_stale_in_ring` |
 
+## Seen to fail
+| With | The check said |
+|---|---|
+| The old parking: no second list, and a late verdict not counted | The simulator failed at seed 5. A bench on memif whose processes were stopped in turns failed with 874 packets, and the same run on the mended code had none |
+| `full-waiting-queue-is-no-drop` | The simulator failed at seed 3 |
+
+The run that first showed the loss, at 16 Gbit/s, was not repeated. At a fiftieth of its rate, three kills and three restarts left no verdict unmatched.
+
+## Cost
+Instructions, by `make count`, before and after.
+
+| | VXLAN | memif |
+|---|---|---|
+| TCP packet of a live flow | 1,146; 1,147 | 1,720; 1,721 |
+| Hand-off | 464; 468 | 354; 356 |
+| Parking | | 1,516; 1,519 |
+| Harborline's average packet | 1,909; 1,913 | 2,406; 2,409 |
+
+The first row differs by as much between two runs of one build. The hand-off's rise is all in `keep_served`, where the link's code is inlined, and seems to be the choice of registers:
+with the link's unknown peer out of line it was 470 on VXLAN, and without the count of a train's packets as well, 473. Neither was kept.
+
 ## Not covered
 The last two, and `drop_worker_behind`, come after the balance has counted a packet as sent on, so only their own tests hold them. What the network between nodes loses can be worked out from the counters, but is not judged.
 Reports for the logs pass the gate as packets do, and one that is dropped there still counts as a packet.
