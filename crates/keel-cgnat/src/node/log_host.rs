@@ -14,7 +14,7 @@ use crate::block_log::{CHECKPOINT_EVERY, Contacts, Entry, FlowEntry, FlowHost, H
 use crate::plan::within;
 
 /// Leaves the worker time for its packets. It also bounds the flows that one worker can log in a second.
-const BETWEEN_CONFIRMATIONS: Duration = Duration::from_micros(200);
+const BETWEEN_CONFIRMATIONS: Duration = Duration::from_millis(1);
 /// Of a shard's backlog. Up to this much, events wait in memory, from where the collector gets them only once.
 const DEFER_FROM: f64 = 0.25;
 
