@@ -41,5 +41,5 @@ Its peers still hand it their full share, so its whole deficit falls on the thir
 
 ## For whoever mends it
 - Share the deficit. A worker that is a tenth short should cost every flow a tenth, and not some flows three quarters. More headroom will hide this, but any slow vCPU brings it back.
-- The stalls of 48 and 66 ms after a resume were not seen as stalls: no worker stood still for over 10 ms in the three timed runs. The outages after a resume were 0 to 62 ms. In the timed runs they came 1.4 to 5.4 s after it, with full rings or refusals.
+- The stalls of 48 and 66 ms after a resume were not seen as stalls: in the three timed runs no busy stage held a worker for over 10 ms, though a stall while it polled would have counted as idle. The outages after a resume were 0 to 62 ms. In the timed runs they came 1.4 to 5.4 s after it, with full rings or refusals.
 - The report's `trace` now shows this without a special build: `map_rewritten` near 30, and one node's `ring_full_from_routers`.
