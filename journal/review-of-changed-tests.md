@@ -274,3 +274,42 @@ Read, and not run, by a check that wrote none of them.
 | `flows_that_come_and_go_while_the_routers_seem_lost_fill_no_quota` | **No.** It now has the routers return before it checks its silent flow. What it no longer demands is `open_bug_a_stream_goes_on_when_its_router_returns_in_part` |
 | `a_version_of_format_14_keeps_its_rest_through_a_restore` | It no longer covered a rest that is lost. Put back, as `no_rollback_is_made_to_a_version_whose_rest_is_lost` |
 | The tests of the log that changed with `876e3beb` and `edffeedd` | Yes |
+
+## The changes since `dbe260c5`
+
+Read, and not run, by a check that wrote none of them, up to `ff0b3557`. The tables describe the tests as they were read.
+
+**Three changes to the rigs altered tests whose text stayed the same.** `live_flows()` leaves sleepers out. The engines of the test network begin in format 16, where the NAT's began in 14. And `Pair::take_over` is a planned move, after which nothing sleeps.
+
+| Weaker | Was the old one wrong? | What can now go unnoticed | Remedy |
+|---|---|---|---|
+| `a_router_that_keeps_failing_…` | Only at 13 days | It looks after 303 s, where it looked after 301.5. So three cuts of 0.5 s, far apart, may be given back | 100 s between those cuts again |
+| `live_flows() == 0` in `outages` and `partial_outages` | It meant *gone*, and now means *gone or asleep* | A killed flow that only sleeps, or a sleep that never ends. `sleep` covers some of that | Also count the sleepers, a timeout after the fault |
+| `an_open_port_is_not_kept_on_suspicion_before_the_upgrade_…`, `they_know_it_too_under_steering_…` | No | Both run only in format 16. `histories` and most of the NAT's tests do too, though every upgraded cluster runs 15 for a time | Run both formats |
+| The simulator's `sweep` | Yes, for sleepers | Resting ports count as three, however many there are | Bound their true number too |
+| The simulator's judge of a late subscriber | Outdated | By the new promise any break or failover excuses a timeout. But so does a node's own word that a shard has stopped, true or not. The far end's limit is unchanged | Ask for an injected fault, as for the other cuts |
+| The simulator's `--outages` | Outdated | In format 15 nothing bounds an idle flow while outages go on, as the promise now has it. In 16 it must be asleep at the old moment | |
+| The bench's judge of `expired` | Yes. Breaks add up, and its own stall is an outage | It sends none after losses or lags that add up to 0.5 s, so a generator that is often 100 ms behind tries few | Read `hostile_sent` with each result |
+| The rig's `inbound` and `outbound`, and `hostile::no_run_of_segments_…` | Outdated | A SYN-ACK that leaves as a bare acknowledgement counts as refused, and may change its record in any way. Only `tcp_challenges` limits which may | Compare with the record that the bare segment gives |
+| The mixed judge, once whole packets get new identifications | Outdated | Any identification in the quote of a hairpinned error | Accept only the one that the first leg left with |
+| Calm labs | No | Each warning with "over 300", such as that of crowded nodes. With timeouts of seconds, `forged_and_replayed_messages_…` misses a replay that silences a peer briefly | Match only the timers' warning; give that test strict timers |
+| `old_logs` | Outdated for old logs | Every sample gets `--shards`, even one that states its count | Leave it out there |
+| The tests of `flow_copies.rs` | They went with their code | The bound on flows that peers keep in memory in format 15 | |
+| `security`'s foreign heartbeat | The warning is gone | Nothing else: its counter is still checked | |
+
+| The promise changed | The new test |
+|---|---|
+| A blackout from which a member does not return takes an operator | Exact for that. The model's searches of founding and eight plants went with the code. **`keel resume-etcd` has no model**, only lab tests, unit tests and plants |
+| A log that does not state its shards needs the operator's count | Exact: without it there is a gap. The tests of inference went with it |
+| An inexact RST from outside shortens no timeout | Exact, from both sides |
+| Expected failures that became tests of limits: five handshakes, two disks that go back, a wrong word that nodes are off, calendars that drift together, both of an owner's plans wrong | They pin what happens, and mend nothing. The last has a new test for either plan alone |
+| The two expected failures for routers that only seem lost, and `flows-expire-on-starved-nodes` | Tests of detection and of the engine alone. Nothing plays them from end to end |
+
+| As strict, or stricter | Why |
+|---|---|
+| `expect_grace`, and the rest of `protocol/outages` | The far end passes just before the old moment and is refused just after it, and the record must then go. Weeks of outage are tried with and without a backup |
+| `sleepers()` for flows that are kept | The same numbers, and they are compared with the marks and the backup |
+| The simulator's spy, and its balance of packets | The spy no longer drops packets that have a grace |
+| `kept_copies`, the I/O thread's test, and `a_retired_address_…` | One try, where they had several. A throttle slows the copy in place of long rounds, so **the first's workload is another** |
+| `takeover_time`, `two_releases`, `tcp_former`, `tcp_forger`, `disk_tests`, `calendars`, `clusters` | They gained assertions |
+| The plants that were aimed anew, of rule 9 and of parking | Each is the same mistake in the new code. None was run |
