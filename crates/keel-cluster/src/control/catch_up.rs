@@ -9,8 +9,6 @@ use keel_state::{Cause, Entry, ShardId, Time};
 use super::Control;
 use crate::detector::Peer;
 
-/// How many members its entries may name, so that a heartbeat fits in one datagram.
-pub(super) const MEMBERS_IN_HEARTBEAT: usize = 28;
 /// A peer's own watch is usually quicker than heartbeats, so it is given this many beats' start.
 const HEAD_START: usize = 2;
 /// For how long the holders of a shard tell each other of a new policy's entry before any other.
@@ -53,10 +51,12 @@ impl Control {
         }
         lag.beats += usize::from(regular);
         let Some(turn) = lag.beats.checked_sub(HEAD_START) else { return Page::new() };
-        let missed = self.map.pages(MEMBERS_IN_HEARTBEAT, |_, learnt_at| learnt_at >= lag.level_at);
+        let missed = self
+            .map
+            .pages(members_in_heartbeat(!self.stranded.is_empty()), |_, learnt_at| learnt_at >= lag.level_at);
         if missed.is_empty() || (turn + 1).is_multiple_of(WHOLE_MAP_EVERY) {
             return self.share(
-                self.map.pages(MEMBERS_IN_HEARTBEAT, |_, _| true),
+                self.map.pages(members_in_heartbeat(!self.stranded.is_empty()), |_, _| true),
                 turn / WHOLE_MAP_EVERY,
                 peer,
             );
@@ -77,12 +77,17 @@ impl Control {
     /// A shard stalls until all its holders have its entry. Such a change rewrites the whole map, so these cannot wait for their
     /// turn among all the others, nor for a busy etcd. And each of the two may lack some, whichever has the higher map.
     fn shared_news(&self, now: Time, peer: &Peer) -> Vec<Vec<(ShardId, &Entry)>> {
-        self.map.pages(MEMBERS_IN_HEARTBEAT, |entry, learnt_at| {
+        self.map.pages(members_in_heartbeat(!self.stranded.is_empty()), |entry, learnt_at| {
             entry.cause == Cause::Policy
                 && now.since(learnt_at) < NEWS_FOR
                 && [self.me, peer.member].into_iter().all(|member| entry.is_holder(member))
         })
     }
+}
+
+/// How many members its entries may name, so that a heartbeat fits in one datagram, also if it `has_stranded` shards.
+pub(super) fn members_in_heartbeat(has_stranded: bool) -> usize {
+    if has_stranded { 28 } else { 32 }
 }
 
 /// The pages go round for ever.

@@ -6,7 +6,7 @@ use keel_state::{
 };
 
 use super::beats::{SENDERS_IN_HEARTBEAT, STRANDED_IN_HEARTBEAT};
-use super::catch_up::MEMBERS_IN_HEARTBEAT;
+use super::catch_up::members_in_heartbeat;
 use super::reach::{PORTS_IN_HEARTBEAT, weigh};
 use super::{Action, Control};
 use crate::balance::{NodeLoad, OFFERED_WORKERS};
@@ -140,15 +140,17 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
     };
     let resizing = entry.sizing.map(|it| it.towards(TableSize { records: 1 << 25, ..it.size }));
     let moved = Entry { worker: Some(keel_state::WorkerNumber(253)), home: Some(run.node), ..entry.clone() };
-    let fullest_page = |(sizing, entry): (_, &Entry)| {
+    let fullest_page = |(sizing, entry): (_, &Entry), has_stranded| {
         let mut map = Map::new(SETTINGS.shards);
         (4000..4096)
             .for_each(|at| _ = map.learn(Time::default(), ShardId(at), &Entry { sizing, ..entry.clone() }));
-        let page = map.pages(MEMBERS_IN_HEARTBEAT, |_, _| true).swap_remove(0);
+        let page = map.pages(members_in_heartbeat(has_stranded), |_, _| true).swap_remove(0);
         page.into_iter().map(|(shard, entry)| (shard, entry.clone())).collect::<Vec<_>>()
     };
     let kinds = [None, entry.sizing, resizing].into_iter().flat_map(|it| [(it, &entry), (it, &moved)]);
-    for page in kinds.map(fullest_page).chain([Vec::new()]) {
+    let pages = kinds.flat_map(|kind| [false, true].map(|it| (fullest_page(kind, it), it)));
+    for (page, has_stranded) in pages.chain([(Vec::new(), true)]) {
+        heartbeat.view.stranded = vec![(shard, epoch); usize::from(has_stranded) * STRANDED_IN_HEARTBEAT];
         let entries = page.len();
         heartbeat.entries = page;
         let ports = heartbeat.view.beacon_ports.clone();
