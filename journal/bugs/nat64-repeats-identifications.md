@@ -55,7 +55,6 @@ It takes a table with no vacant record from an address's first such packet until
 A new owner knows only the records, so no fix can do without room in the table. "Don't fragment" would make the number unneeded, but such a packet of up to 1,260 bytes would then be lost on a narrower path (RFC 7915, section 5.1).
 So one of three things must give way: a live flow's packets, a flow within `flows.max`, or the table's size in format 14. That size can change once a release no longer speaks that format.
 
-## Still open: shared counters, and whole packets of NAT44
+## Shared counters, and whole packets of NAT44
 
-Each now has an expected failure, `open_bug_no_identification_repeats_among_…`, and no fix was built. The first needs a record for each destination, which a subscriber could make with every datagram.
-The second needs the look-up and the hash above in NAT44's fast path, for each packet that may be split. Such traffic would then wrap the twelve counters far sooner than fragments do, which makes the first worse.
+Both were mended later: see [0192](../0192-identifications-for-busy-destinations.md).

@@ -134,6 +134,20 @@ pub fn decrement_ttl(packet: &mut [u8]) {
     edit(packet, |header| header.ttl = header.ttl.saturating_sub(1));
 }
 
+/// Whether a packet that is IPv4's has "don't fragment". For any other the answer means nothing.
+#[inline(always)]
+pub fn has_dont_fragment(packet: &[u8]) -> bool {
+    peek(packet).is_none_or(|header| header.fragment.get() & DONT_FRAGMENT != 0)
+}
+
+/// Changes the identification of a sound packet, which may be cut short after its header.
+#[inline(always)]
+pub fn set_identification(packet: &mut [u8], identification: u16) {
+    let Ok((header, _)) = Header::mut_from_prefix(packet) else { return };
+    let old = std::mem::replace(&mut header.identification, identification.into());
+    header.checksum = Sum::change(old.to_bytes(), identification.to_be_bytes()).applied_to(header.checksum);
+}
+
 /// Whether an address is that of one host.
 #[inline(always)]
 pub fn is_unicast(address: Ipv4Addr) -> bool {

@@ -72,6 +72,8 @@ pub struct Decision {
     pub is_withheld: bool,
     /// How much of it the owner had, if it was parked.
     pub headers_len: Option<usize>,
+    /// The [mark](letter::mark_of) of those headers, as they were rewritten.
+    pub mark: Option<[u16; 2]>,
 }
 
 pub type Notebook = Rc<RefCell<Vec<Deed>>>;
@@ -159,6 +161,7 @@ impl<L: Layout> Spy<L> {
                 verdict: verdict.map(drop),
                 is_withheld,
                 headers_len,
+                mark: headers_len.map(|_| letter::mark_of(contents(packet))),
             };
             let records = match verdict.is_ok() || verdict.err() == Some(DropReason::InboundShare) {
                 true => {
@@ -279,7 +282,9 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         let after = first_line(found.record);
         self.notebook.borrow_mut().push(match (mixed_id, self.traffic) {
             (Some(id), _) => {
-                let decision = Decision { id, shard, time, verdict: Ok(()), is_withheld: false, headers_len };
+                let mark = headers_len.map(|_| letter::mark_of(contents(packet)));
+                let decision =
+                    Decision { id, shard, time, verdict: Ok(()), is_withheld: false, headers_len, mark };
                 Deed::Decided(decision, vec![after])
             }
             // The room in the table only matters to a packet that is refused.

@@ -123,6 +123,7 @@ impl<L: Layout> Middlebox<L> {
             (Ok(envelope), Path::Ordinary(kind)) => {
                 let headers = envelope.headers::<L>(kind, packet);
                 self.forward(state, Side::Inside, &headers, found, &mut packet[envelope.len..])?;
+                self.number(state, &mut packet[envelope.len..]);
                 Ok(Fate::Leaves(self.take_off(envelope, packet)))
             }
             (Ok(Envelope { realm, len }), _) => {

@@ -8,7 +8,7 @@ use keel_packet::{Endpoint, Headers, Protocol, fragment, ipv6};
 use keel_state::{Exit, Side, Slot, Splice};
 
 use super::Middlebox;
-use crate::identification::{self, Scope};
+use crate::identification::{RUN, Scope};
 use crate::{DropReason, Flow, Layout, Note, Realm, State, flow, mapping};
 
 impl<L: Layout> Middlebox<L> {
@@ -112,12 +112,6 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
-    /// The identification for a packet that has come as IPv6, which has none.
-    #[inline(never)]
-    pub(super) fn identify(&mut self, state: &mut State<'_, L>, scope: Scope) -> u16 {
-        self.identifications.next(state, scope, identification::RUN, self.plan.timeouts.udp)
-    }
-
     /// What an ICMP error from `sender` about a `flow` becomes in the other family.
     pub(super) fn translate_error(
         &mut self,
@@ -140,7 +134,7 @@ impl<L: Layout> Middlebox<L> {
             IpAddr::V6(_) => session.error_to_ipv4(
                 packet,
                 protocol,
-                || self.identify(state, scope(session, Protocol::Icmp)),
+                || self.identify(state, scope(session, Protocol::Icmp), RUN),
                 mtu,
             ),
         }

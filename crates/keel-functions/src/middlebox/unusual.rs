@@ -1,6 +1,7 @@
 //! The packets that do not simply leave as they came: fragments, ICMP errors, those that are too long or too old, and
 //! those that go from one subscriber to another.
 
+use std::borrow::Cow;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use keel_packet::fragment::{self, Fragment};
@@ -11,7 +12,6 @@ use keel_state::{Exit, Side};
 
 use super::envelope::qualified;
 use super::{Middlebox, Parsed, check_checksum, tunnels};
-use crate::identification::Scope;
 use crate::pacer::Budget;
 use crate::{DropReason, Layout, Note, Realm, State, SubscriberId, flow, former};
 
@@ -353,14 +353,12 @@ impl<L: Layout> Middlebox<L> {
     /// Sends a finished packet out by `side`, or round again if it is for another subscriber (RFC 4787, REQ-9).
     pub(super) fn emit(&mut self, state: &mut State<'_, L>, side: Side, packet: &[u8], mtu: usize) {
         // The second half of a hairpin keeps the number that the first has given it.
-        let identification = (ipv4::addresses(packet).ok().zip(ipv4::protocol(packet)))
-            .map(|((source, destination), protocol)| Scope { source, destination, protocol })
-            .filter(|scope| side == Side::Outside && packet.len() > mtu && self.plan.is_in_pool(scope.source))
-            .map(|scope| self.identifications.next(state, scope, 1, self.plan.timeouts.udp));
+        let identification =
+            (side == Side::Outside).then(|| self.identification_for(state, packet, mtu, 1)).flatten();
         self.emit_pieces(state, side, packet, mtu, identification);
     }
 
-    /// The same, where its fragments keep its identification unless they are given another.
+    /// The same, where it keeps its identification unless it is given another.
     pub(super) fn emit_pieces(
         &mut self,
         state: &mut State<'_, L>,
@@ -373,7 +371,9 @@ impl<L: Layout> Middlebox<L> {
         let is_hairpin = side == Side::Outside && self.plan.is_hairpinned(destination);
         let exit = if is_hairpin { Exit::Loop(side) } else { Exit::Wire(side) };
         if packet.len() <= mtu {
-            return state.emit(exit, packet);
+            let mut packet = Cow::from(packet);
+            identification.inspect(|&it| ipv4::set_identification(packet.to_mut(), it));
+            return state.emit(exit, &packet);
         }
         fragment::split(packet, mtu, identification, |piece| state.emit(exit, piece));
         self.notes.count(Note::PacketsFragmented);

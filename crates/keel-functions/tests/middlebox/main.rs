@@ -16,6 +16,7 @@ mod fragments;
 mod guards;
 mod hostile;
 mod icmp_errors;
+mod identifications;
 mod inbound;
 mod infrastructure;
 mod ipv6;

@@ -9,7 +9,8 @@ use etherparse::{Icmpv6Type, NetSlice, PacketBuilder, SlicedPacket, TransportSli
 use keel_functions::{Note, Plan, Wide};
 use keel_packet::fragment::Fragment;
 use keel_packet::icmp_error::Complaint;
-use keel_packet::{Headers, Ordinary, Refusal, ipv6, ndp};
+use keel_packet::tcp::{Kind, Segment};
+use keel_packet::{Headers, Ordinary, Refusal, Transport, ipv6, ndp};
 use keel_state::{Event, Side};
 
 use crate::rigs::middlebox;
@@ -65,7 +66,16 @@ pub fn run(input: &[u8]) {
                     .map(|it| [it.inside(), it.remote()]),
             );
         } else {
-            assert_eq!(left, [(due_side, [&packet[..7], &[packet[7] - 1], &packet[8..]].concat())]);
+            let mut due = [&packet[..7], &[packet[7] - 1], &packet[8..]].concat();
+            // A SYN-ACK that challenges a SYN loses that flag.
+            if let Ok(headers) = Headers::<SocketAddr>::read(&due)
+                && let Transport::Tcp(Segment { kind: Kind::Syn { .. }, acknowledgement: Some(_), .. }) =
+                    headers.transport
+                && left[0].1 != due
+            {
+                _ = headers.without_syn(&mut due);
+            }
+            assert_eq!(left, [(due_side, due)]);
             match (side, ends(packet)) {
                 (Side::Inside, ends) => opened.extend(ends),
                 (_, Some([from, to])) => {

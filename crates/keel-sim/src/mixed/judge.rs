@@ -10,7 +10,7 @@ use keel_state::{Member, ShardTime, Side};
 
 use super::copies::{self, Subject};
 use super::ends::{ANYONE, Ends, Moment};
-use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of};
+use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of, lacks_payload, mark_of, quoting_id};
 use super::segment::Kind;
 use super::{Mixed, Use, clat, is_hairpinned, is_subscriber};
 use crate::limits::{inbound_has_its_share, is_query, may_withhold_refresh};
@@ -18,6 +18,7 @@ use crate::parked::Approved;
 use crate::scene::Scene;
 use crate::setup::{ICMP_SOURCE, MTU};
 use crate::spy::{Decision, Deed};
+use crate::traffic::PacketId;
 use crate::{Promise, Situation, Verdict, broken};
 
 /// How far apart a datagram's fragments may be (RFC 6146, section 3.4).
@@ -333,7 +334,17 @@ impl Mixed {
     /// A gate has released the headers of a parked packet.
     pub fn approve(&mut self, side: Side, headers: &[u8], scene: &mut Scene<'_>) -> Verdict {
         let headers = &self.opened(side, headers)?;
-        let id = id_of(headers);
+        let is_its =
+            |it: &Journey| it.legs[0].judged.is_some_and(|(_, it)| it.mark == Some(mark_of(headers)));
+        let by_mark = || self.journeys.iter().rposition(is_its).map(|id| id as PacketId);
+        let Some(id) =
+            (if side == Side::Outside && lacks_payload(headers) { by_mark() } else { Some(id_of(headers)) })
+        else {
+            return broken(
+                Promise::FailClosed,
+                format!("headers that no owner wrote were released: {headers:02x?}"),
+            );
+        };
         let leg = &self.journeys[usize::from(id)].legs[0];
         let judged_at = leg.judged.map_or(0, |(moment, _)| moment.at);
         let approved = Approved::new(side, headers, &leg.letter.build(id), judged_at);
@@ -360,6 +371,8 @@ impl Mixed {
         let seen = if self.is_nat64 { clat::as_nat44(side, bytes) } else { Some(bytes.to_vec()) };
         let Some(bytes) = seen.as_deref() else { return wrong(Promise::Survival, "a mistranslated packet") };
         let id = id_of(bytes);
+        let has_looped = self.journeys.get(usize::from(id)).is_some_and(|it| it.legs.len() > 1);
+        let bytes = &if has_looped { quoting_id(bytes, id) } else { bytes.to_vec() };
         let (Some(piece), Some(Journey { legs, .. })) =
             (Piece::parse(bytes), self.journeys.get_mut(usize::from(id)))
         else {

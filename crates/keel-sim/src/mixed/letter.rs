@@ -45,7 +45,7 @@ pub struct Error {
 /// header's identification would not do: Keel changes it. A segment with no payload ends with a timestamp that is the id.
 ///
 /// The headers of a parked packet lack that end, and so does an error that quotes only them. But they are no fragment's, and
-/// so still have the host's identification.
+/// so have the host's identification until they are rewritten.
 pub fn id_of(bytes: &[u8]) -> PacketId {
     let is_error = |piece: &Piece<'_>| piece.header.protocol == IpNumber::ICMP && !is_fragment(bytes);
     let quote = Piece::parse(bytes).filter(is_error).map(|piece| &piece.payload[TRANSPORT_HEADER..]);
@@ -53,6 +53,26 @@ pub fn id_of(bytes: &[u8]) -> PacketId {
         headers if headers.len() < LONGEST_QUOTE && lacks_payload(headers) => word_at(headers, 4),
         _ => word_at(bytes, bytes.len() - 2),
     }
+}
+
+/// What the headers of a parked packet are known by once its owner may have given it another identification: that, and their
+/// last word, which is the id or a checksum of it.
+pub fn mark_of(headers: &[u8]) -> [u16; 2] {
+    [4, headers.len() - 2].map(|at| word_at(headers, at))
+}
+
+/// A packet, or if it is an error, one whose quote has the host's identification. The first half of a hairpin gives it another.
+pub fn quoting_id(bytes: &[u8], id: PacketId) -> Vec<u8> {
+    let (mut bytes, at) = (bytes.to_vec(), IP_HEADER + TRANSPORT_HEADER);
+    if Piece::parse(&bytes).is_some_and(|it| it.header.protocol == IpNumber::ICMP && it.offset == 0)
+        && let Some(Ok((mut quoted, _))) = bytes.get(at..).map(Ipv4Header::from_slice)
+        && quoted.header_checksum == quoted.calc_header_checksum()
+    {
+        quoted.identification = id;
+        quoted.header_checksum = quoted.calc_header_checksum();
+        bytes[at..at + quoted.header_len()].copy_from_slice(&quoted.to_bytes());
+    }
+    bytes
 }
 
 /// Whether a packet is shorter than its header says.

@@ -120,27 +120,6 @@ fn no_identification_repeats_after_its_run_is_undone() {
     }
 }
 
-/// Of thirteen servers, two have the same counter. None is sent 65,536 packets.
-#[test]
-#[should_panic = "repeats one"]
-fn open_bug_no_identification_repeats_among_servers_that_share_a_counter() {
-    let (mut rig, mut seen) = (rig(""), BTreeSet::new());
-    for n in 0..13 * 40_000_u32 {
-        let server = std::net::SocketAddrV4::new([192, 0, 2, 1 + (n / 100 % 13) as u8].into(), 443);
-        let left = rig.send(Inside, &v6::udp(CLIENT, super::embedded(server))).unwrap();
-        assert!(seen.insert((server, left[4], left[5])), "packet {n} repeats one");
-    }
-}
-
-#[test]
-#[should_panic = "each has kept its own"]
-fn open_bug_no_identification_repeats_among_whole_packets_of_nat44() {
-    let mut rig = rig("");
-    let sent = [1, 2].map(|n| super::splittable(&wire::udp(wire::subscriber(n, 5000), wire::SERVER)));
-    let [one, other] = sent.map(|it| rig.send(Inside, &it).unwrap());
-    assert_ne!((&one[4..6], &one[12..20]), (&other[4..6], &other[12..20]), "each has kept its own");
-}
-
 #[test]
 fn errors_and_pings_have_different_identifications() {
     let ((mut rig, external), mut seen) = (with_flow(""), BTreeSet::new());

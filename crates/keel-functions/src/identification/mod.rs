@@ -1,4 +1,4 @@
-//! The IP identifications that Keel chooses: of the fragments that leave from the pool, and of NAT64's packets that may be split.
+//! The IP identifications that Keel chooses: of all packets that leave from the pool and may be split, or have been.
 //!
 //! Subscribers who share an address know nothing of each other's numbers (RFC 7857, section 10), and random ones soon repeat. A
 //! receiver then joins the pieces of two datagrams (RFC 6864, section 5.3.1). So they are counted, as in RFC 7739, section 5.3.
@@ -7,8 +7,14 @@
 //! and the protocol chooses a counter, and an offset that hides its value from other destinations. No identification so repeats
 //! until its counter has wrapped, whichever node owns the shard.
 //!
+//! A counter must not wrap while a receiver may still hold a piece. So while one runs faster than that allows, the destination
+//! that ends each run leaves it, and goes on with [a counter of its own](busy). That is most often the busiest.
+//!
 //! The fast path cannot write to that record. So a worker advances a counter by a whole *run*, and then gives those numbers out by
 //! itself. Their packets wait in the gate behind that change, and the next owner goes on after the run.
+//! `journal/0192-identifications-for-busy-destinations.md` has the other designs.
+
+mod busy;
 
 use std::cell::Cell;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -18,6 +24,7 @@ use keel_state::{ShardId, ShardTime, Side, Timeout};
 use siphasher::sip::SipHasher13;
 use zerocopy::transmute;
 
+use self::busy::Busy;
 use crate::flow::Class;
 use crate::{Flow, Layout, State, mapping};
 
@@ -27,6 +34,9 @@ const COUNTERS: usize = 12;
 pub(crate) const RUN: u8 = 128;
 /// After so long a worker writes the record again, so that it does not expire while a run is in use.
 const TRUSTED_MS: i32 = 250;
+/// A counter that takes longer over a [`RUN`] wraps in over two minutes, which is the longest that a host should hold a
+/// fragment (RFC 1122, section 3.3.2).
+const SAFE_RUN_MS: i32 = 240;
 
 /// What the packets have in common that must not share an identification.
 #[derive(Clone, Copy)]
@@ -52,9 +62,36 @@ struct Runs {
     written: Counters,
     written_at: ShardTime,
     left: [Cell<u8>; COUNTERS],
+    /// When each counter last passed a multiple of [`RUN`].
+    passed_at: [Option<ShardTime>; COUNTERS],
+    /// `None` until they have been read. No run is left then.
+    busy: Option<Busy>,
 }
 
 impl Runs {
+    /// With nothing left, and nothing known but what is `written`.
+    fn spent(address: Ipv4Addr, shard: ShardId, written: Counters, written_at: ShardTime) -> Self {
+        Self {
+            address,
+            shard,
+            written,
+            written_at,
+            left: Default::default(),
+            passed_at: [None; COUNTERS],
+            busy: None,
+        }
+    }
+
+    fn give_up(&mut self) {
+        *self = Self::spent(self.address, self.shard, self.written, self.written_at);
+    }
+
+    /// Whether the next `run` of a counter passes a multiple of [`RUN`].
+    fn passes(&self, counter: usize, run: u8) -> bool {
+        let (end, whole) = (self.written.ends[counter], u16::from(RUN));
+        self.left[counter].get() == 0 && end % whole + u16::from(run) >= whole
+    }
+
     /// The counter and the offset.
     #[inline(always)]
     fn place_of(&self, Scope { destination, protocol, .. }: Scope) -> (usize, u16) {
@@ -77,6 +114,11 @@ pub(crate) struct Reserved<'a> {
 
 impl Reserved<'_> {
     #[inline(always)]
+    fn if_any(self) -> Option<Self> {
+        (self.left.get() > 0).then_some(self)
+    }
+
+    #[inline(always)]
     pub fn take(self) -> u16 {
         self.left.set(self.left.get() - 1);
         self.last.wrapping_sub(self.left.get().into())
@@ -97,18 +139,21 @@ impl Identifications {
 
     /// The batches that reserved a shard's runs may have been undone, so that the same numbers can be reserved again.
     pub fn give_up_runs(&mut self, shard: ShardId) {
-        self.by_address.iter_mut().filter(|it| it.shard == shard).for_each(|it| it.left = Default::default());
+        self.by_address.iter_mut().filter(|it| it.shard == shard).for_each(Runs::give_up);
     }
 
     /// A number that can be taken without a transaction, if there is one.
     #[inline(never)]
     pub fn reserved(&self, now: ShardTime, scope: Scope) -> Option<Reserved<'_>> {
-        let runs = self.by_address.find(hash_of(scope.source), |it| it.address == scope.source)?;
-        let next = runs.next_at(runs.place_of(scope));
-        (next.left.get() > 0 && (0..=TRUSTED_MS).contains(&now.millis_since(runs.written_at))).then_some(next)
+        let runs = self.by_address.find(hash_of_address(scope.source), |it| it.address == scope.source)?;
+        match runs.busy.as_ref()?.reserved(now, scope) {
+            Some(own) => own,
+            None => runs.next_at(runs.place_of(scope)).if_any().filter(|_| is_trusted(now, runs.written_at)),
+        }
     }
 
-    /// The next number, which may begin a `run` of so many. The record is then kept for `lifetime` from now.
+    /// The next number, which may begin a `run` of so many. One record is written, and is then kept for `lifetime` from now.
+    /// Only if `may_add` can that be a new one for a busy destination.
     ///
     /// While the table has no room for the record, the worker counts on alone.
     pub fn next<L: Layout>(
@@ -117,36 +162,64 @@ impl Identifications {
         scope: Scope,
         run: u8,
         lifetime: Timeout,
+        may_add: bool,
     ) -> u16 {
         let (address, shard, now) = (scope.source, state.shard(), state.now());
         if let Some(reserved) = self.reserved(now, scope) {
             return reserved.take();
         }
-        let [own, nobody] = [address, Ipv4Addr::UNSPECIFIED].map(|address| SocketAddrV4::new(address, 0));
-        let mut record = Flow::aside(Class::Counters, 0, [own, own, nobody]);
-        let found = mapping::find(state, Side::Inside, &record);
-        let spent = |written| Runs { address, shard, written, written_at: now, left: Default::default() };
-        let entry =
-            self.by_address.entry(hash_of(address), |it| it.address == address, |it| hash_of(it.address));
+        let entry = self.by_address.entry(
+            hash_of_address(address),
+            |it| it.address == address,
+            |it| hash_of_address(it.address),
+        );
         let fresh = || {
             let secret = SipHasher13::new_with_keys(address.to_bits().into(), 0).hash(&self.seed);
-            spent(Counters { secret, ends: [0; COUNTERS], deadline: now })
+            Runs::spent(address, shard, Counters { secret, ends: [0; COUNTERS], deadline: now }, now)
         };
         let runs = entry.or_insert_with(fresh).into_mut();
+        if std::mem::replace(&mut runs.shard, shard) != shard {
+            runs.give_up();
+        }
+        let (counter, offset) = runs.place_of(scope);
+        let is_too_fast = runs.passes(counter, run)
+            && runs.passed_at[counter].is_some_and(|it| (0..SAFE_RUN_MS).contains(&now.millis_since(it)));
+        let busy = runs.busy.get_or_insert_with(|| Busy::of(state, address));
+        if may_add && is_too_fast && busy.reserved(now, scope).is_none() {
+            busy.add(now, scope, runs.written.ends[counter].wrapping_add(offset));
+            // The next to leave must end a run of its own.
+            runs.passed_at[counter] = None;
+        }
+        busy.next(state, scope, run, lifetime)
+            .unwrap_or_else(|| Self::next_shared(runs, state, scope, run, lifetime))
+    }
+
+    fn next_shared<L: Layout>(
+        runs: &mut Runs,
+        state: &mut State<'_, L>,
+        scope: Scope,
+        run: u8,
+        lifetime: Timeout,
+    ) -> u16 {
+        let (mut record, now) = (record_for(scope.source, 0), state.now());
+        let found = mapping::find(state, Side::Inside, &record);
         let kept = found.map(|(_, it)| Counters {
             secret: it.bytes,
             ends: transmute!(it.tcp),
             deadline: it.deadline,
         });
         if let Some(anothers) = kept.filter(|&it| it != runs.written) {
-            *runs = spent(anothers);
+            (runs.written, runs.left) = (anothers, Default::default());
         }
         let place @ (counter, _) = runs.place_of(scope);
+        if runs.passes(counter, run) {
+            runs.passed_at[counter] = Some(now);
+        }
         if runs.left[counter].get() == 0 {
             runs.written.ends[counter] = runs.written.ends[counter].wrapping_add(run.into());
             runs.left[counter].set(run);
         }
-        (runs.shard, runs.written_at, runs.written.deadline) = (shard, now, now.after(lifetime));
+        (runs.written_at, runs.written.deadline) = (now, now.after(lifetime));
         let Counters { secret, ends, deadline } = runs.written;
         (record.bytes, record.tcp, record.deadline) = (secret, transmute!(ends), deadline);
         state.put(found.map(|(slot, _)| slot), &record);
@@ -154,9 +227,25 @@ impl Identifications {
     }
 }
 
-/// The addresses are the operator's own, so it needs no key.
+/// The record of an address's shared counters, which is in `place` 0, or of a busy destination. It has nothing but its keys.
+fn record_for<L: Layout>(address: Ipv4Addr, place: u16) -> Flow<L> {
+    let (own, nobody) = (SocketAddrV4::new(address, place), SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
+    Flow::aside(Class::Counters, 0, [own, own, nobody])
+}
+
 #[inline(always)]
-fn hash_of(address: Ipv4Addr) -> u64 {
-    let product = u64::from(address.to_bits()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+fn is_trusted(now: ShardTime, written_at: ShardTime) -> bool {
+    (0..=TRUSTED_MS).contains(&now.millis_since(written_at))
+}
+
+#[inline(always)]
+fn hash_of_address(address: Ipv4Addr) -> u64 {
+    hash_of(address.to_bits().into())
+}
+
+/// The addresses are the operator's own, and each has few busy destinations, so it needs no key.
+#[inline(always)]
+fn hash_of(number: u64) -> u64 {
+    let product = number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
     product ^ product >> 32
 }

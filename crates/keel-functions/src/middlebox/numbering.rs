@@ -1,0 +1,70 @@
+//! Which packets get one of Keel's [identifications](crate::identification). One that nobody may split keeps its own (RFC 6864,
+//! section 4.1).
+
+use keel_packet::{Headers, fragment, ipv4};
+use keel_state::Side;
+
+use super::{Middlebox, nat64};
+use crate::identification::{RUN, Scope};
+use crate::{Flow, Layout, State};
+
+impl<L: Layout> Middlebox<L> {
+    /// Whether every node knows the counters of busy destinations. Without them NAT44's whole packets would soon wrap the shared ones.
+    #[inline(always)]
+    pub(super) fn numbers_all(&self) -> bool {
+        self.format.runtime >= 16
+    }
+
+    /// For a packet of `flow` that is to get an identification in the fast path: those from which that must differ.
+    #[inline(always)]
+    pub(super) fn scope_in_place(
+        &self,
+        flow: &Flow<L>,
+        side: Side,
+        headers: &Headers<L::End>,
+        packet: &[u8],
+    ) -> Option<Scope> {
+        if flow.nat64().is_some() || side == Side::Outside {
+            return nat64::scope_of(flow, side, headers);
+        }
+        if ipv4::has_dont_fragment(packet) || !flow.is_translated() || !self.numbers_all() {
+            return None;
+        }
+        std::hint::cold_path();
+        let (flow, protocol) = (flow.as_ipv4(), headers.protocol() as u8);
+        Some(Scope { source: *flow.external().ip(), destination: *flow.remote().ip(), protocol })
+    }
+
+    /// Numbers a finished packet that leaves as it lies by the outside, if it may be split.
+    #[inline(always)]
+    pub(super) fn number(&mut self, state: &mut State<'_, L>, packet: &mut [u8]) {
+        if !ipv4::has_dont_fragment(packet)
+            && let Some(identification) = self.identification_for(state, packet, usize::MAX, RUN)
+        {
+            ipv4::set_identification(packet, identification);
+        }
+    }
+
+    /// That of a finished packet which leaves by the outside, in pieces of up to `mtu` bytes, if it needs one.
+    #[inline(never)]
+    pub(super) fn identification_for(
+        &mut self,
+        state: &mut State<'_, L>,
+        packet: &[u8],
+        mtu: usize,
+        run: u8,
+    ) -> Option<u16> {
+        let ((source, destination), protocol) = ipv4::addresses(packet).ok().zip(ipv4::protocol(packet))?;
+        let may_be_split = packet.len() > mtu || self.numbers_all() && fragment::is_allowed(packet);
+        (may_be_split && self.plan.is_in_pool(source))
+            .then(|| self.identify(state, Scope { source, destination, protocol }, run))
+    }
+
+    /// The next identification of a scope, which may begin a `run` of so many. No counter takes the table's reserve from flows.
+    #[inline(never)]
+    pub(super) fn identify(&mut self, state: &mut State<'_, L>, scope: Scope, run: u8) -> u16 {
+        let free = self.free_for_flows(state);
+        let may_add = self.numbers_all() && free > 0 && self.plan.limits.table_reserve.limit(free).is_none();
+        self.identifications.next(state, scope, run, self.plan.timeouts.udp, may_add)
+    }
+}
