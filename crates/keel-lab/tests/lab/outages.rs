@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use keel_lab::addresses::{Side, router_tunnel};
-use keel_lab::system::wait;
+use keel_lab::system::{Daemon, wait};
+use nix::sys::signal::Signal;
 
 use crate::support::sockets::UdpFlow;
 use crate::support::{TestLab, server, subscriber};
@@ -69,5 +70,22 @@ fn flows_keep_their_mappings_while_both_sides_of_a_partition_stay_in_the_routes(
         lab.cluster().split(&[0, 2], &[1, 3])?;
         keep_trying(flows)?;
         lab.cluster().heal_all()
+    })
+}
+
+/// The router's kernel keeps the routes. Only one flow is busy, so most nodes get no packet from it.
+#[test]
+fn idle_flows_expire_while_a_router_forwards_without_bfd() -> Result<()> {
+    let lab = TestLab::up(3, &["timeouts.udp_s=3"])?;
+    let open = |host| UdpFlow::open(&lab, subscriber(host, 5000), server(host, 7000));
+    let flows = (1..=24).map(open).collect::<Result<Vec<_>>>()?;
+    Daemon::signal_all(&[lab.cluster().site().daemon("orouter")], Signal::SIGKILL)?;
+    wait::until("all but the busy flow to expire", || {
+        flows[0].expect_alive()?;
+        let status = lab.cluster().status()?;
+        let left: u64 = status.nodes.iter().map(|node| node.flows_owned).sum();
+        ensure!(left == 1, "{left} are left");
+        ensure!(status.warnings.iter().any(|it| it.contains("but forwards IPv4")), "{:?}", status.warnings);
+        Ok(())
     })
 }
