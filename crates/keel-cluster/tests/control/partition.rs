@@ -826,9 +826,10 @@ fn sides_that_both_stay_in_the_routes_suspect_that_and_know_it_once_they_meet() 
 
 #[test]
 fn they_know_it_too_under_steering_and_if_only_one_link_is_mended() {
-    for (nodes, is_steered) in [(4, true), (4, false), (24, false)] {
-        let (mut cluster, all) =
-            (Cluster::new(nodes, 2, 6 * nodes).in_newest_format(), Vec::from_iter(0..nodes));
+    let clusters = [(4, true), (4, false), (24, false)].into_iter();
+    for ((nodes, is_steered), is_upgraded) in clusters.flat_map(|it| [(it, true), (it, false)]) {
+        let (cluster, all) = (Cluster::new(nodes, 2, 6 * nodes), Vec::from_iter(0..nodes));
+        let mut cluster = if is_upgraded { cluster.in_newest_format() } else { cluster };
         match is_steered {
             true => cluster.nodes.iter_mut().for_each(|node| node.set_steered()),
             false => cluster.without_beacons.clone_from(&all),

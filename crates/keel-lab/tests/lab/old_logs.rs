@@ -45,9 +45,11 @@ pub fn old_flows(sample: &Path) -> Result<BTreeMap<String, Vec<OldFlow>>> {
 fn expect_answers(sample: &Path) -> Result<()> {
     let flows = old_flows(sample)?;
     let keel = spec(3, &[])?.keel;
+    // From format 15 on, a log says so itself.
+    let shards = (!sample.ends_with("15")).then_some("--shards=8");
     let who = |question: &str, at: &str| {
-        let words = ["who", question, "--at", at, "--shards=8", "--json", "--archive"];
-        json_of(&command(&keel).args(words).arg(sample.join("blocks")).output()?)
+        let words = ["who", question, "--at", at, "--json", "--archive"];
+        json_of(&command(&keel).args(words).arg(sample.join("blocks")).args(shards).output()?)
     };
     let questions =
         |flow: &OldFlow| [flow.external.to_string(), format!("--subscriber={}", flow.inside.ip())];

@@ -50,7 +50,7 @@ fn inside_packets_are_taken_only_from_subscribers() -> Result<()> {
 
 #[test]
 fn forged_and_replayed_messages_between_nodes_change_nothing() -> Result<()> {
-    let lab = TestLab::calm(3, &[])?;
+    let lab = TestLab::up(3, &[])?;
     let traffic = start_load(&lab)?;
     let captures = capture_each_port(&lab)?;
     let forger = Forger::new(&lab.cluster().admin())?;
