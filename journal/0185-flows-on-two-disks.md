@@ -51,7 +51,7 @@ A lab of three nodes with one shard, so that one worker has every flow. New UDP 
 | 50,000 a second | All | 0.9 µs an event | 0.6 µs |
 | 273,000 | 132,000 a second, and the rest were refused | 1.0 µs | 0.5 µs |
 
-Each took 41.8 bytes on each of two disks. The limit was no disk's: a worker is told of 128 events a millisecond. A pause of 200 µs in place of that millisecond was tried. The worker then refused new flows as overload, and logged only 79,000 to 88,000 a second of 120,000 to 200,000. So the pause stays.
+Each took 41.8 bytes on each of two disks. The limit was no disk's: a worker is told of 128 events a millisecond. A pause of 200 µs in place of that millisecond logged 91,000 a second of 120,000, and 81,000 of 200,000. The worker refused the rest as overload. That was first blamed on the pause, but with the millisecond restored it logged 104,000 and 76,000. Those four runs were single ones, on a busy machine, and came after other changes to the packet path. So they show no gain from a shorter pause, and do not say why they are below the first.
 
 With 0.5 and 1.3 million flows on the disks, `keel who` took 0.04 s both times, and `keel forget --folder` 1.6 and 2.6 s, as it waits for the copying of what the collector may lack. `keel resend` took 4.8 and 5.3 s, of which 4 are the wait for proof.
 

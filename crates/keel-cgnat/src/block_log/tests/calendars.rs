@@ -254,7 +254,9 @@ fn after_a_late_batch(name: &str, step_ms: i64) -> Shard {
 
 #[test]
 fn a_shards_clock_that_a_takeover_has_set_back_leaves_earlier_answers() {
-    let gaps = after_a_late_batch("late-batch", 0).gaps();
+    let mut shard = after_a_late_batch("late-batch", 0);
+    assert_eq!(shard.present().checkpoint.era.after, 1, "the clock was not set back");
+    let gaps = shard.gaps();
     assert_eq!([&gaps[1..9], &gaps[11..14]].concat(), [0; 11]);
 }
 
