@@ -1,6 +1,6 @@
 # state-third-node-needs-etcd
 
-**Partly mended.** A third holder, or one in a second zone, that returns within two minutes is waited for without etcd. [Other nodes are not](#what-is-left).
+**Partly mended.** A third holder, or one in a second zone, that returns within two minutes is waited for without etcd. [Other nodes were not](#what-is-left), until [0197](../0197-enlisting-any-node.md).
 
 ## How it showed
 docs/guarantees.md made etcd a condition of the sixth promise, and nobody had shown that to be unavoidable. In the simulator, with three nodes and three copies, one stalls and is replaced. etcd goes down, and the node returns.

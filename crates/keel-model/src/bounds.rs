@@ -18,6 +18,8 @@ pub struct Bounds {
     pub kept_copies_wake: bool,
     /// Whether an owner may enlist a kept copy. That too multiplies the states.
     pub enlists: bool,
+    /// Whether it may enlist a node that the entry does not list.
+    pub enlists_any: bool,
     /// A node at which every packet arrives, and is parked unless that node owns the shard. Otherwise they arrive at an owner.
     pub parks_at: Option<usize>,
     /// How many records the tables hold: at first, in the resize that has just begun, and by the reconcilers' policy. Without

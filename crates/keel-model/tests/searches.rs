@@ -14,6 +14,7 @@ const PAIR: Bounds = Bounds {
     log_bytes: 1 << 20,
     kept_copies_wake: true,
     enlists: false,
+    enlists_any: false,
     parks_at: None,
     sizes: None,
     budget: ONE_EACH,
@@ -29,6 +30,9 @@ const TRIO_AND_SPARE: Bounds = Bounds { nodes: 4, ..TRIO };
 const ENLISTING: Bounds = Bounds { enlists: true, ..TRIO };
 /// Two copies, and a spare node in the owner's zone.
 const ENLISTING_ZONE: Bounds = Bounds { enlists: true, zones: &["a", "b", "a"], ..PAIR };
+/// The shard is short of a copy, or of a zone, and has never had the node that would mend that.
+const ENLISTING_ANY: Bounds = Bounds { enlists_any: true, copies: 3, ..PAIR };
+const ENLISTING_ANY_ZONE: Bounds = Bounds { enlists_any: true, zones: &["a", "a", "b"], ..PAIR };
 /// A resize has just begun.
 const LARGER: Bounds = Bounds { sizes: Some([1, 2, 2]), ..PAIR };
 const SMALLER: Bounds = Bounds { sizes: Some([3, 2, 2]), ..PAIR };
@@ -182,6 +186,27 @@ fn a_third_copy_is_enlisted_at_any_point_and_outlives_both_holders() {
 #[test]
 fn a_copy_in_a_second_zone_is_enlisted_at_any_point_and_outlives_the_first() {
     holds(ENLISTING_ZONE, ONE_EACH, &[Enlisted]);
+}
+
+#[test]
+fn a_node_that_the_shard_never_had_is_enlisted_at_any_point_and_outlives_both_holders() {
+    for cluster in [ENLISTING_ANY, ENLISTING_ANY_ZONE] {
+        holds(cluster, Budget { rewrites: 0, timeouts: 1, ..ONE_EACH }, &[Enlisted]);
+    }
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn a_node_that_the_shard_never_had_is_enlisted_on_a_bad_network() {
+    for cluster in [ENLISTING_ANY, ENLISTING_ANY_ZONE] {
+        holds(cluster, Budget { rewrites: 0, timeouts: 2, ..BAD_NETWORK }, &[Enlisted]);
+    }
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn a_node_that_the_shard_never_had_is_enlisted_around_a_rewrite() {
+    holds(ENLISTING_ANY, Budget { timeouts: 1, ..ONE_EACH }, &[Enlisted, Takeover]);
 }
 
 #[test]

@@ -75,8 +75,8 @@ pub struct Entry {
     /// The holders are too few, or all in one zone, and a kept copy would mend that. So the log is retained for the kept
     /// copies even when every backup is complete (rule 18).
     pub awaits_kept: bool,
-    /// The holders are too few, and the owner may *enlist* a kept copy: have packets wait for it until the epoch ends. That needs
-    /// no rewrite, so only that copy can say whether it has every released change (rule 18).
+    /// The holders are too few, and the owner is likely to *enlist* a kept copy: have packets wait for it until the epoch ends. That
+    /// needs no rewrite, so only that copy can say whether it has every released change, and it is waited for (rule 18).
     pub may_enlist: bool,
     /// Why this entry replaced the last.
     pub cause: Cause,

@@ -4,7 +4,7 @@
 //! Only a shard's holders may decide its next entry, but a [`Proposal`] is safe whoever sends it, and whenever. The node
 //! learns the outcome from heartbeats, as does any whose map is [behind](super::catch_up).
 
-use keel_state::{Entry, Member, ShardId, Standing, Time};
+use keel_state::{Cause, Entry, Member, ShardId, Standing, Time};
 
 use super::{Action, Control, REWRITES_AT_ONCE};
 use crate::detector::Peer;
@@ -48,7 +48,9 @@ impl Control {
     pub(super) fn propose_for(&mut self, from: Member, proposal: Proposal) {
         let is_its_failover = |Rewrite { shard, old, new }: &Rewrite| {
             shard.index() < self.settings.shards
-                && old.as_ref().is_some_and(|old| old.lists(from) && old.epoch < new.epoch)
+                && old.as_ref().is_some_and(|old| {
+                    (old.lists(from) || new.cause == Cause::Recovery) && old.epoch < new.epoch
+                })
                 && new.is_well_formed()
                 && new.owner == from
         };

@@ -68,6 +68,11 @@ impl Pace {
         if now.since(self.first_at) < URGENT_FOR { retry } else { retry.max(LATE_RETRY) }
     }
 
+    /// Whether etcd has not made what was last asked of it, though an election would be over by now.
+    pub fn is_unanswered(&self, now: Time) -> bool {
+        !self.proposed.is_empty() && now.since(self.first_at) >= URGENT_FOR
+    }
+
     /// Takes in an entry that is news.
     pub fn note_entry(&mut self, shard: ShardId, entry: &Entry) {
         if self.proposed.iter().any(|rewrite| rewrite.shard == shard && rewrite.new == *entry) {

@@ -2,6 +2,9 @@
 //!
 //! When a kept copy could be made a backup of an exposed shard, the owner proposes that, and *enlists* the copy without
 //! waiting for the answer. Only a new epoch ends an enlistment, so one is always proposed: with the copy as a backup, or without it.
+//!
+//! While etcd is down it does the same with any other node. The entry does not foresee that, so such a node is not waited for: it is
+//! asked, if it is in contact, before the shard starts afresh.
 
 use std::time::Duration;
 
@@ -17,17 +20,21 @@ const WRITE_IS_OVERDUE: Duration = Duration::from_millis(400);
 const ENLISTED_WITHIN: Duration = Duration::from_secs(120);
 
 impl Reconciler<'_> {
-    /// The kept copies that this node's workers are to enlist. That is safe whatever etcd holds.
-    pub fn enlistments(&self) -> Vec<(ShardId, Epoch, Member)> {
+    /// The nodes that this one's workers are to enlist. That is safe whatever etcd holds.
+    pub fn enlistments(&self, is_store_out: bool) -> Vec<(ShardId, Epoch, Member)> {
+        let takes_any = self.enlists_any && is_store_out;
         let enlistment = |(shard, entry): (ShardId, Option<&Entry>)| {
-            let entry = entry.filter(|entry| entry.may_enlist)?;
+            let entry =
+                entry.filter(|entry| entry.may_enlist || takes_any && self.is_short_or_in_one_zone(entry))?;
             let Standing::Owner { complete_backups, caught_up_kept, has_enlisted: false, .. } =
                 self.standing(shard, entry)?
             else {
                 return None;
             };
             let overdue = || {
-                let member = entry.kept().find(|&member| self.may_cover(shard, entry, member))?;
+                let others = takes_any.then(|| self.by_willingness(shard)).into_iter().flatten();
+                let member =
+                    entry.kept().chain(others).find(|&member| self.may_cover(shard, entry, member))?;
                 let is_free = all_complete(entry, complete_backups) && !self.must_hand_over(entry);
                 (is_free && self.has_been_in_reach_for(shard, entry, member, WRITE_IS_OVERDUE))
                     .then_some(member)
@@ -35,6 +42,30 @@ impl Reconciler<'_> {
             Some((shard, entry.epoch, self.ready_to_cover(shard, entry, caught_up_kept).or_else(overdue)?))
         };
         self.map.iter().filter_map(enlistment).collect()
+    }
+
+    /// Whether nodes that `entry` does not foresee must say that they were not enlisted. Its owner could have told, but has ended.
+    pub(super) fn asks_all(&self, entry: &Entry) -> bool {
+        self.enlists_any && self.members.has_ended(entry.owner) && self.is_short_or_in_one_zone(entry)
+    }
+
+    /// Whether this node is one of those, and was not. A kept copy that the entry awaits in vain says so too.
+    pub(super) fn was_not_enlisted(&self, shard: ShardId, entry: &Entry) -> bool {
+        self.asks_all(entry)
+            && !matches!(self.standing(shard, entry), Some(Standing::Filling | Standing::Complete))
+            && (!entry.lists(self.me) || entry.awaits_in_vain(|member| self.members.has_ended(member)))
+    }
+
+    /// Whether one of the `asked` is in contact, and has yet to say so. One that is silent may have been dead for weeks.
+    pub(super) fn awaits_answer(
+        &self,
+        shard: ShardId,
+        entry: &Entry,
+        asked: impl Fn(Member) -> bool,
+    ) -> bool {
+        let mut others = self.members.iter().map(|node| node.member).filter(|&it| it != self.me && asked(it));
+        self.asks_all(entry)
+            && others.any(|it| self.health(it).in_contact() && !self.cannot_lead(shard, entry, it))
     }
 
     /// The same holders in a new epoch, if packets wait for an enlisted copy that cannot be made a backup after all.

@@ -20,6 +20,10 @@ impl Reconciler<'_> {
         holders.len() < self.settings.copies || !holders.iter().any(|&it| self.adds_zone(it, holders))
     }
 
+    pub(super) fn is_short_or_in_one_zone(&self, entry: &Entry) -> bool {
+        self.is_exposed(&Vec::from_iter(entry.holders()))
+    }
+
     /// Whether `member` is outside the zone of the first of the `holders`, and is not about to give up its copies.
     fn adds_zone(&self, member: Member, holders: &[Member]) -> bool {
         !self.members.share_zone(member.node, holders[0].node) && !self.members.is_draining(member.node)
@@ -161,7 +165,10 @@ impl Reconciler<'_> {
         if is_too_soon || would_starve || self.must_hand_over(entry) {
             return None;
         }
-        if !is_short {
+        // A copy that is being made already takes no turn.
+        if !is_short
+            && !matches!(self.standing(shard, entry), Some(Standing::Owner { has_enlisted: true, .. }))
+        {
             *moves = moves.checked_sub(1)?;
         }
         with(member, Cause::Move)

@@ -8,7 +8,7 @@ use super::{Reconciler, is_in};
 use crate::Health;
 
 impl Reconciler<'_> {
-    /// For a backup or a kept copy that has a complete table.
+    /// For a backup, a kept copy or an enlisted one that has a complete table.
     pub(super) fn take_over(&self, shard: ShardId, entry: &Entry) -> Option<Entry> {
         let is_vacant = self.cannot_lead(shard, entry, entry.owner);
         let has_failed = self.health(entry.owner) == Health::Failed && !self.spares_owner(shard, entry);
@@ -20,7 +20,6 @@ impl Reconciler<'_> {
         let cause = match entry.is_holder(self.me) {
             true => Cause::Takeover,
             false if entry.holders().any(is_later_run) => return None,
-            false if self.founder(shard, entry).is_some() => return None,
             false if self.may_recover(shard, entry, is_vacant) => Cause::Recovery,
             false => return None,
         };
@@ -35,8 +34,13 @@ impl Reconciler<'_> {
         // over to find that out.
         let is_enlisted = self.standing(shard, entry) == Some(Standing::Complete);
         let in_contact = || entry.holders().filter(|&holder| self.health(holder).in_contact());
-        let can_ask =
-            in_contact().next().is_some() || entry.holders().all(|holder| self.members.has_ended(holder));
+        // Its entry might not list a node that was enlisted, which would then give its copy up.
+        let may_find_out = || {
+            entry.holders().all(|holder| self.members.has_ended(holder))
+                && self.founder(shard, entry).is_none()
+                && !self.awaits_answer(shard, entry, |member| !entry.lists(member))
+        };
+        let can_ask = in_contact().next().is_some() || may_find_out();
         let backups_agree =
             in_contact().all(|backup| self.detector.is_cut_from(backup.node, entry.owner.node));
         // A complete backup would serve sooner, and has had one timeout to take over.
@@ -109,6 +113,7 @@ impl Reconciler<'_> {
     pub fn is_stranded(&self, shard: ShardId, entry: &Entry) -> bool {
         self.cannot_lead(shard, entry, self.me)
             && (self.cannot_lead(shard, entry, entry.owner) || entry.backups.contains(&self.me))
+            || self.was_not_enlisted(shard, entry)
     }
 
     /// Whether none of this node's own shards waits for the holders of a past epoch.
@@ -143,8 +148,9 @@ impl Reconciler<'_> {
 
     /// Rule 11.
     pub(super) fn is_lost(&self, shard: ShardId, entry: &Entry) -> bool {
-        entry.listed().all(|member| self.cannot_lead(shard, entry, member))
-            || entry.awaits_in_vain(|member| self.members.has_ended(member))
+        let has_no_listed_copy = entry.listed().all(|member| self.cannot_lead(shard, entry, member))
+            || entry.awaits_in_vain(|member| self.members.has_ended(member));
+        has_no_listed_copy && !self.awaits_answer(shard, entry, |_| true)
     }
 
     /// The node that starts a shard afresh whose kept copies can never serve. None of those takes over meanwhile: it would only

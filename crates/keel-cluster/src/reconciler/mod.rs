@@ -62,6 +62,8 @@ pub struct Reconciler<'a> {
     pub table_size: Option<TableSize>,
     /// Until when a port may rest by an earlier policy, whose rest was longer.
     pub rests_until: Time,
+    /// Whether the cluster's format lets an owner enlist a node that its entry does not foresee.
+    pub enlists_any: bool,
     /// Whether every node can read an entry that [has its rest](Entry::rest_s).
     pub stores_rest: bool,
 }

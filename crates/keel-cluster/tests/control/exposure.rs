@@ -533,6 +533,20 @@ fn a_shard_whose_holders_have_all_ended_waits_for_a_copy_only_if_that_may_have_b
     }
 }
 
+/// Node 2 has been dead since, or came back while etcd was down, was enlisted, and has stalled. The others cannot tell which.
+#[test]
+fn a_shard_does_not_wait_for_a_silent_node_whose_enlistment_was_not_foreseen() {
+    let mut cluster = Cluster::new(3, 3, 1);
+    cluster.dead = vec![2];
+    cluster.run(121_000);
+    cluster.dead = vec![0, 1, 2];
+    (0..3).for_each(|_| cluster.add_node());
+    let mut cluster = cluster.in_newest_format();
+    (0..2).for_each(|node| cluster.register(&Registration { gone: true, ..registration(node) }));
+    cluster.run(2000);
+    assert!(entries(&cluster).all(|entry| entry.losses == 1));
+}
+
 /// Node 3 took the place of node 2, and has ended before it was filled. That leaves the shard as if it had never been there.
 #[test]
 fn a_copy_may_be_enlisted_although_another_node_held_its_place_for_a_while() {

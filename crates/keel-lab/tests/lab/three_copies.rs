@@ -5,8 +5,10 @@ use keel_lab::cluster::{Status, node_name};
 use keel_lab::system::{Daemon, wait};
 use nix::sys::signal::Signal;
 
+use crate::etcd_forks::open_flows;
 use crate::support::TestLab;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::sockets::UdpFlow;
 
 /// Only one of each pair hosts a member of etcd, which has to keep its majority for anyone to take over.
 #[test]
@@ -30,21 +32,47 @@ fn no_flow_is_lost_when_two_nodes_die_at_once() -> Result<()> {
     expect_promises_kept(&lab, traffic)
 }
 
+fn signal(lab: &TestLab, nodes: &[usize], signal: Signal) -> Result<()> {
+    Daemon::signal_all(&Vec::from_iter(nodes.iter().map(|&node| lab.cluster().node_daemon(node))), signal)
+}
+
+fn expect(lab: &TestLab, what: &str, holds: fn(&Status) -> bool) -> Result<()> {
+    wait::until(what, || {
+        let status = lab.cluster().status()?;
+        ensure!(holds(&status), "{:?} {:?}", status.stalls, status.map);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_node_that_no_shard_lists_returns_while_etcd_is_down_and_outlives_their_holders() -> Result<()> {
+    let lab = TestLab::up(4, &["cluster.copies=3"])?;
+    let (cluster, flows) = (lab.cluster(), open_flows(&lab)?);
+    signal(&lab, &[2], Signal::SIGSTOP)?;
+    expect(&lab, "n2 to be let go", |it| it.map.iter().all(|it| it.kept.is_empty() && !it.is_held_by("n2")))?;
+    signal(&lab, &[3], Signal::SIGKILL)?;
+    expect(&lab, "n3 to be replaced", |it| {
+        it.shards_moving == 0 && it.map.iter().all(|it| it.kept == ["n3"])
+    })?;
+    (0..3).try_for_each(|node| cluster.kill_etcd(node))?;
+    signal(&lab, &[2], Signal::SIGCONT)?;
+    expect(&lab, "n2 to be enlisted", |it| it.map.iter().all(|it| it.enlisted == ["n2"]))?;
+
+    signal(&lab, &[0, 1], Signal::SIGKILL)?;
+    (0..3).try_for_each(|node| cluster.start_etcd(node))?;
+    [0, 1, 3].into_iter().try_for_each(|node| cluster.start_stopped(node))?;
+    let map = lab.wait_until_settled()?.map;
+    assert!(map.iter().all(|shard| shard.losses == 0), "{map:?}");
+    flows.iter().try_for_each(UdpFlow::expect_alive)
+}
+
 /// It stalls again before they crash, so their new runs must wait for it, and say so.
 #[test]
 fn a_node_that_returns_while_etcd_is_down_outlives_the_other_two() -> Result<()> {
     let lab = TestLab::up(3, &["cluster.copies=3"])?;
     let cluster = lab.cluster();
-    let signal = |nodes: &[usize], signal| {
-        Daemon::signal_all(&nodes.iter().map(|&node| cluster.node_daemon(node)).collect::<Vec<_>>(), signal)
-    };
-    let expect = |what: &str, holds: fn(&Status) -> bool| {
-        wait::until(what, || {
-            let status = cluster.status()?;
-            ensure!(holds(&status), "{:?} {:?}", status.stalls, status.map);
-            Ok(())
-        })
-    };
+    let signal = |nodes: &[usize], number| signal(&lab, nodes, number);
+    let expect = |what, holds: fn(&Status) -> bool| expect(&lab, what, holds);
     let traffic = start_load(&lab)?;
     signal(&[2], Signal::SIGSTOP)?;
     // An enlistment holds for one epoch, so no rewrite may be on its way.

@@ -30,8 +30,9 @@ impl World {
             let inputs = self.inputs(&node, machinery).into_iter();
             let heeded = inputs.filter(|&input| !machinery.nodes.ignores(node, input));
             actions.extend(heeded.map(|input| Action::Feed(at, input)));
-            let matters =
-                machinery.parks_at == Some(at) || self.entries.iter().any(|entry| entry.lists(node.me));
+            let matters = machinery.parks_at == Some(at)
+                || node.progress.is_some()
+                || self.entries.iter().any(|entry| entry.lists(node.me));
             if self.left.restarts > 0 && matters {
                 actions.push(Action::Restart(at));
             }
@@ -52,7 +53,7 @@ impl World {
         // To a node without a copy, an entry that does not name it is only a route for packets.
         let matters = |entry: &Entry| match entry.lists(node.me) {
             true => entry.is_holder(node.me) || machinery.kept_copies_wake,
-            false => node.progress.is_some() || parks == Some(true),
+            false => node.progress.is_some() || parks == Some(true) || machinery.enlists_any,
         };
         let newer = self.entries.iter().filter(|entry| entry.epoch > node.epoch() && matters(entry));
         let mut inputs: Vec<_> = newer.copied().map(Input::Adopt).collect();
@@ -60,7 +61,8 @@ impl World {
         let advice = machinery.adviser.advise(self.situation(node, entry));
         inputs.extend(advice.abandons.then_some(Input::Abandon));
         inputs.extend(advice.stops.then_some(Input::Stop));
-        inputs.extend(advice.enlists.iter().copied().filter(|_| machinery.enlists).map(Input::Enlist));
+        let is_tried = |&it: &_| if entry.lists(it) { machinery.enlists } else { machinery.enlists_any };
+        inputs.extend(advice.enlists.iter().copied().filter(is_tried).map(Input::Enlist));
         inputs.push(Input::Maintenance);
         if self.left.packets > 0 && parks.unwrap_or(node.believes_it_owns()) {
             let packet =

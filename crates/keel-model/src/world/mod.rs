@@ -24,6 +24,7 @@ pub struct Machinery {
     sabotage: Option<Sabotage>,
     kept_copies_wake: bool,
     enlists: bool,
+    enlists_any: bool,
     parks_at: Option<usize>,
     recoveries: HashMap<recovery::Start, bool>,
 }
@@ -42,6 +43,7 @@ impl Machinery {
             sabotage: bounds.sabotage,
             kept_copies_wake: bounds.kept_copies_wake,
             enlists: bounds.enlists,
+            enlists_any: bounds.enlists_any,
             parks_at: bounds.parks_at,
             recoveries: HashMap::new(),
         }

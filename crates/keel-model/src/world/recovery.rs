@@ -42,6 +42,11 @@ impl World {
         self.nodes.iter().any(|node| says_so(node) && !self.entry().is_holder(node.me))
     }
 
+    /// The first runs of the nodes that the newest entry does not list.
+    fn unlisted(&self) -> impl Iterator<Item = Member> {
+        (0..self.nodes.len()).map(keel_state::testing::member).filter(|&it| !self.entry().lists(it))
+    }
+
     fn without_holders(&self, machinery: &mut Machinery) -> Self {
         let mut world = self.clone();
         for old in self.entry().holders() {
@@ -104,7 +109,7 @@ impl World {
                 let is_gone =
                     |it: Member| Some(it.node.index()) == dead || self.nodes[it.node.index()].me != it;
                 let discharges = matches!(standing, Some(Standing::Owner { has_enlisted: true, .. }))
-                    && entry.kept().any(is_gone);
+                    && (entry.kept().any(is_gone) || machinery.enlists_any && self.unlisted().any(is_gone));
                 match step {
                     Some(Step::Write(new))
                         if discharges || new.cause.is_failover() || new.cause == Cause::Afresh =>

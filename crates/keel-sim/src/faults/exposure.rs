@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use keel_state::{Format, Formats};
 use rayon::prelude::*;
 
 use super::Remedy;
@@ -12,11 +13,22 @@ use crate::{MILLISECOND, Overrides, SECOND, Situation, Verdict, play};
 
 /// Plays the scenario on a settled cluster with each seed. No loss of flows is excused.
 fn check(nodes: usize, copies: usize, zones: Option<usize>, scenario: fn(&mut World) -> Verdict) {
-    (0..24).into_par_iter().for_each(|seed| {
+    check_in(None, 24, (nodes, copies, zones), scenario);
+}
+
+/// The same with so many `seeds`, and in this `format` whatever they draw.
+fn check_in(
+    format: Option<Format>,
+    seeds: u64,
+    (nodes, copies, zones): (usize, usize, Option<usize>),
+    scenario: fn(&mut World) -> Verdict,
+) {
+    (0..seeds).into_par_iter().for_each(|seed| {
         let overrides = Overrides { nodes: Some(nodes), copies: Some(copies), shards: None };
         let mut world = World::new(seed, overrides, Traffic::Plain);
         (world.setup.zones, world.setup.chaos) = (zones, false);
         (world.faults.until, world.faults.ambushes) = (60 * SECOND, false);
+        world.format = format.unwrap_or(world.format);
         world.network.calm_down();
         (0..nodes).for_each(|node| world.start(node));
         world.schedule(SECOND / 2, Event::Traffic);
@@ -173,29 +185,44 @@ fn crash_the_holders_after_a_stranger_returns(world: &mut World) -> Verdict {
     world.crash_and_recover(&[])
 }
 
+const NEWEST: Option<Format> = Some(Formats::RUNTIME.newest);
+
+fn shards_lost(world: &World) -> usize {
+    world.etcd.contents.entries.iter().flatten().filter(|it| it.losses > 0).count()
+}
+
 #[test]
-#[should_panic = "a shard started afresh"]
-fn open_bug_any_node_that_returns_while_etcd_is_down_saves_every_flow() {
-    check(4, 3, None, |world| {
+fn any_node_that_returns_while_etcd_is_down_saves_every_flow() {
+    check_in(NEWEST, 24, (4, 3, None), |world| {
         crash_the_holders_after_a_stranger_returns(world)?;
-        assert!(
-            world.etcd.contents.entries.iter().flatten().all(|it| it.losses == 0),
-            "a shard started afresh"
-        );
+        assert_eq!(shards_lost(world), 0, "a shard started afresh");
         Ok(())
     });
 }
 
-/// It must start afresh, and not from an older copy.
+#[test]
+fn so_does_a_third_holder_that_has_been_away_for_over_two_minutes() {
+    check_in(NEWEST, 3, (3, 3, None), |world| {
+        world.faults.until = 600 * SECOND;
+        world.wait_until_whole()?;
+        world.pause_for(2, Situation::Pause, 125 * SECOND);
+        world.run_for(124 * SECOND)?;
+        assert!(world.etcd.contents.entries.iter().flatten().all(|it| !it.may_enlist));
+        world.etcd.down += 1;
+        world.run_for(4 * SECOND)?;
+        [0, 1].into_iter().for_each(|node| world.crash(node));
+        world.etcd.down -= 1;
+        world.crash_and_recover(&[])
+    });
+}
+
+/// Until the upgrade is finished. It must start afresh, and not from an older copy.
 #[test]
 fn a_shard_that_never_had_the_node_that_returns_while_etcd_is_down_starts_afresh() {
     static LOSSES: AtomicUsize = AtomicUsize::new(0);
-    check(4, 3, None, |world| {
+    check_in(Some(Formats::RUNTIME.oldest), 24, (4, 3, None), |world| {
         crash_the_holders_after_a_stranger_returns(world)?;
-        LOSSES.fetch_add(
-            world.etcd.contents.entries.iter().flatten().filter(|it| it.losses > 0).count(),
-            Relaxed,
-        );
+        LOSSES.fetch_add(shards_lost(world), Relaxed);
         Ok(())
     });
     assert!(LOSSES.load(Relaxed) > 0, "no seed has such a shard");

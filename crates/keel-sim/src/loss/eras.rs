@@ -35,6 +35,7 @@ impl World {
             }
             self.coverage.reach(Situation::TwoHoldersOfThree);
         }
+        self.lineages[shard.index()].listed.insert(new.epoch, new.listed().collect());
         self.lineages[shard.index()].note_entry(new.epoch, holders);
         Ok(())
     }

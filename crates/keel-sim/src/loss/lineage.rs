@@ -18,6 +18,8 @@ pub struct Lineage {
     protected_in: Option<Epoch>,
     /// The newest epoch in which a judge has seen anything of the shard leave a gate.
     pub released_in: Option<Epoch>,
+    /// The members that each epoch's entry lists.
+    pub listed: BTreeMap<Epoch, Vec<Member>>,
     /// Since when it has had too few holders, with no fault to keep it from another.
     pub had_spare_since: Option<Nanos>,
     /// Since when it has not waited for a kept copy that only the want of etcd keeps from being a holder.
@@ -41,6 +43,10 @@ impl Lineage {
 
     /// A holder has every change up to this epoch.
     pub fn note_complete(&mut self, member: Member, epoch: Epoch) {
+        // A node that was enlisted unforeseen is not waited for, so its copy saves the shard only if it is in contact.
+        if self.listed.get(&epoch).is_some_and(|listed| !listed.contains(&member)) {
+            return;
+        }
         let newest = self.complete_in.entry(member).or_insert(epoch);
         *newest = epoch.max(*newest);
         if self.entries.last().is_some_and(|(last, _)| *last == epoch) {

@@ -78,7 +78,10 @@ impl World {
     /// An enlisted copy is one more holder of its epoch, whose flows may not be lost while it runs.
     pub fn note_enlistment(&mut self, member: Member, Report { shard, epoch, standing }: Report) {
         let entry = self.entries[shard.index()].as_ref().filter(|entry| entry.epoch == epoch);
-        if standing == Standing::Complete && entry.is_some_and(|entry| !entry.is_holder(member)) {
+        if standing == Standing::Complete && entry.is_some_and(|entry| !entry.lists(member)) {
+            // It is not waited for, and here any node may seem to be out of contact.
+            self.count("enlisted unlisted", 1);
+        } else if standing == Standing::Complete && entry.is_some_and(|entry| !entry.is_holder(member)) {
             self.lineages[shard.index()].last_mut().expect("the shard has an entry").push(member);
             self.count("enlisted", 1);
         }

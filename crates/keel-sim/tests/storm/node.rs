@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_cluster::{Map, Members, Reconciler, Registration, Step};
 use keel_state::{
-    Channel, Engine, Entry, Epoch, Event, HashKey, Member, NodeId, Report, ShardId, Side, Time,
+    Cause, Channel, Engine, Entry, Epoch, Event, HashKey, Member, NodeId, Report, ShardId, Side, Time,
 };
 use rand::prelude::*;
 use zerocopy::{FromZeros, IntoBytes};
@@ -210,6 +210,15 @@ impl World {
         for (shard, step) in self.consult_reconciler(index) {
             let (delay, node) = (self.control_delay(), &mut self.nodes[index]);
             match step {
+                // The store stays out for whoever would add a node that the shard never had, so that it is enlisted instead.
+                Step::Write(new)
+                    if self.is_stormy
+                        && is_impatient(index)
+                        && new.cause == Cause::Move
+                        && node.map.get(shard).is_some_and(|old| {
+                            old.holders().count() < self.setup.control.copies
+                                && !new.holders().all(|holder| old.lists(holder))
+                        }) => {}
                 Step::Write(new) if has_etcd => {
                     let is_slow = self.is_stormy && self.random.random_ratio(1, 10);
                     let due = now + if is_slow { 20 * delay } else { delay };
@@ -264,13 +273,17 @@ impl World {
             policy: node.policy,
             table_size: None,
             rests_until: Time::default(),
+            enlists_any: true,
             stores_rest: true,
         };
         let entries = node.map.iter().filter_map(|(shard, entry)| Some((shard, entry?)));
         let stranded = entries.filter(|(shard, entry)| reconciler.is_stranded(*shard, entry));
         let (stranded, steps) =
             (stranded.map(|(shard, entry)| (shard, entry.epoch)).collect(), reconciler.steps());
-        let enlistments = reconciler.enlistments();
+        // No fault here lasts as long as an owner waits before it fills a copy without etcd.
+        let is_store_out = node.no_etcd_until > self.now || is_impatient(index);
+        let now = reconciler.now + std::time::Duration::from_secs(is_store_out.into());
+        let enlistments = Reconciler { now, ..reconciler }.enlistments(is_store_out);
         node.stranded = stranded;
         for (shard, epoch, member) in enlistments {
             let due = self.now + self.control_delay();
@@ -282,4 +295,9 @@ impl World {
     fn control_delay(&mut self) -> Nanos {
         between(&mut self.random, 10 * MICROSECOND, self.setup.control_delay)
     }
+}
+
+/// Whether a node always enlists as if etcd were out, so that its enlistments race with the writes that they stand in for.
+fn is_impatient(node: usize) -> bool {
+    node.is_multiple_of(2)
 }

@@ -75,7 +75,7 @@ impl Report {
     pub fn is_complete_under(&self, entry: &Entry, member: Member) -> bool {
         let is_current = matches!(self.standing, Standing::Complete | Standing::Owner { .. });
         let began = if entry.cause.starts_empty() { entry.epoch } else { Epoch(0) };
-        let is_enlisted = self.epoch == entry.epoch && entry.kept().any(|kept| kept == member);
+        let is_enlisted = self.epoch == entry.epoch && !entry.is_holder(member);
         is_current && (is_enlisted || self.epoch > entry.last_epoch_without(member)) && self.epoch >= began
     }
 }
@@ -146,7 +146,7 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
-    /// Has packets wait for a kept copy too, if the shard is still in `epoch`. See [`Entry::may_enlist`].
+    /// Has packets wait for one more node, if the shard is still in `epoch`. See [`Entry::may_enlist`].
     pub fn enlist(&mut self, now: Time, shard: ShardId, epoch: Epoch, member: Member) {
         let shard = &mut self.shards[shard.index()];
         if let Role::Owner(owner) = &mut shard.role
@@ -154,6 +154,20 @@ impl<F: NetworkFunction> Engine<F> {
         {
             owner.set_time(now);
             owner.enlist(member);
+        }
+    }
+
+    /// An owner asks a node that its entry does not list where it stands only if it has enlisted it.
+    #[cold]
+    pub(super) fn answer_call(&mut self, now: Time, from: Member, term: Term) {
+        let shard = &mut self.shards[term.shard.index()];
+        if matches!((&shard.role, &shard.custody), (Role::Bystander, Custody::Here))
+            && (shard.epoch, shard.owner) == (term.epoch, Some(from))
+        {
+            let mut replica = Replica::new(Table::None, log_after(now, Seq(0)), Comparison::default());
+            replica.log.clock.begin_epoch(now);
+            shard.role = Role::Backup(Box::new(Backup::unlisted(replica, term, from)));
+            self.activate(term.shard);
         }
     }
 
@@ -235,18 +249,16 @@ impl<F: NetworkFunction> Engine<F> {
         kept: Option<Replica<F::Record, F::Derived>>,
     ) -> Role<F::Record, F::Derived> {
         let (term, leads) = (Term { shard, epoch: entry.epoch }, entry.owner == self.me);
-        let log_after =
-            |seq| Log::after(LogPosition { epoch: Epoch(0), seq }, ShardClock::new(now, Duration::ZERO));
         let mut replica = match kept {
             Some(Replica { table, log, comparison, .. }) => Replica::new(table, log, comparison),
             // Under any other entry an owner with no copy stays closed, which is safe where empty is not (rule 11).
             None if leads && entry.cause.starts_empty() => {
                 let store =
                     Supplies { shard, sizing: &entry.sizing, stores: &mut *self.stores }.empty_store();
-                let log = log_after(Seq(self.settings.first_batch.0 - 1));
+                let log = log_after(now, Seq(self.settings.first_batch.0 - 1));
                 Replica::new(Table::Complete(store), log, Comparison::default())
             }
-            None => Replica::new(Table::None, log_after(Seq(0)), Comparison::default()),
+            None => Replica::new(Table::None, log_after(now, Seq(0)), Comparison::default()),
         };
         replica.log.clock.begin_epoch(now);
         match leads {
@@ -254,4 +266,8 @@ impl<F: NetworkFunction> Engine<F> {
             false => Role::Backup(Box::new(Backup::new(replica, self.me, term, entry))),
         }
     }
+}
+
+fn log_after(now: Time, seq: Seq) -> Log {
+    Log::after(LogPosition { epoch: Epoch(0), seq }, ShardClock::new(now, Duration::ZERO))
 }

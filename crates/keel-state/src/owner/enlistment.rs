@@ -6,15 +6,20 @@ use super::{Follower, Owner};
 use crate::{Derived, Member, Record, Slot};
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
-    /// Has packets wait for a kept copy until the epoch ends, and writes a batch that tells it so.
+    /// Has packets wait for another node until the epoch ends, and writes a batch that tells it so. If it has no kept copy, it is
+    /// given one.
     pub fn enlist(&mut self, member: Member) {
-        let Some(at) = self.kept.iter().position(|kept| kept.member == member) else { return };
-        let needs_fill = !self.kept[at].is_complete();
+        let at = self.kept.iter().position(|kept| kept.member == member);
+        let needs_fill = at.is_none_or(|at| !self.kept[at].is_complete());
         // There is one fill for all, and it cannot begin again while a backup takes it.
         let is_busy = !self.is_serving() || needs_fill && !self.is_protected();
-        if !self.may_enlist || self.enlisted().is_some() || is_busy {
+        if self.enlisted().is_some() || is_busy {
             return;
         }
+        let at = at.unwrap_or_else(|| {
+            self.kept.push(Follower::kept(member, self.writer.now));
+            self.kept.len() - 1
+        });
         self.seal_leftovers();
         if needs_fill {
             self.copy_from = Some(Slot(0));

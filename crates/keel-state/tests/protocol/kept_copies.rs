@@ -532,17 +532,6 @@ fn an_enlisted_copy_is_not_told_so_before_it_has_all_that_was_released() {
 }
 
 #[test]
-fn no_copy_is_enlisted_unless_the_entry_allows_it() {
-    let mut story = with_awaited_copy();
-    story.0.down.clear();
-    story.adopt(&[2], 2, &[]);
-    story.run(5);
-    story.0.engines[0].enlist(story.0.now, SHARD, Epoch(2), member(2));
-    story.run(2);
-    assert_eq!(story.standing(2), Some(Standing::Kept));
-}
-
-#[test]
 fn a_copy_that_was_let_go_is_filled_again_when_it_is_enlisted() {
     let mut story = Story::with(Settings { log_bytes: 10_000, ..Settings::new(1) }, &[1, 2]);
     send(&mut story, 0, 0..FLOWS);

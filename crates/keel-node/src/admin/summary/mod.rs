@@ -152,7 +152,7 @@ pub struct ShardSummary {
     pub backups: Vec<String>,
     /// The names of the nodes that were replaced as its holders and still keep a copy, the most recent first.
     pub kept: Vec<String>,
-    /// Those of them that have been enlisted, and could serve if every holder died.
+    /// Those of them, and any other nodes, that have been enlisted, and could serve if every holder died.
     pub enlisted: Vec<String>,
     /// The memory of the log that is retained for those, by its owner or else by another node that answered.
     pub retained_log_bytes: usize,
@@ -330,6 +330,7 @@ impl Answers<'_> {
             self.copy(shard, holder).is_some_and(|copy| copy.report.is_complete_under(entry, holder))
         };
         let kept = entry.kept().filter(|&member| !has_ended(member, self.members));
+        let others = self.members.iter().map(|node| node.member).filter(|&it| !entry.is_holder(it));
         let retained = entry.listed().find_map(|member| Some(self.copy(shard, member)?.retained_bytes));
         let heard = |holder: &&Member| {
             let health = self.of(entry.owner).and_then(|owner| owner.view.health.get(&holder.node));
@@ -340,7 +341,7 @@ impl Answers<'_> {
             epoch: entry.epoch.0,
             owner: Some(self.name(entry.owner)),
             backups: entry.backups.iter().map(|&backup| self.name(backup)).collect(),
-            enlisted: kept.clone().filter(|&it| complete(it)).map(|member| self.name(member)).collect(),
+            enlisted: others.filter(|&it| complete(it)).map(|member| self.name(member)).collect(),
             kept: kept.map(|member| self.name(member)).collect(),
             retained_log_bytes: retained.unwrap_or(0),
             protected: complete(entry.owner)
