@@ -32,6 +32,7 @@ The judges of the simulator and the storm do not count an unlisted copy as a hol
 ## Checks
 - **The model** holds in 3.5 million states on a bad network, in 1.7 million with zones, and in 3.7 million around a rewrite. In each state in which the node says that it is complete, both holders restart and the shard must come back whole. Two rewrites, and a second spare node, were not searched.
 - **The simulator** has the former expected failure, and a third holder that was away for over two minutes. Both were seen to fail. 460 seeds held, 160 of them with three copies on four nodes.
+- **The asking** is not needed in those scenarios, where the enlisted node is quicker than a fresh start anyway: a planted bug without it passed them. `exposure::it_waits_for_one_in_contact_until_that_says_that_it_has_no_copy` holds it.
 - **The storm** held in 1,600 fresh runs, but an unlisted node became complete in only 8, even with the writes dropped that would have listed it. Its faults are shorter than a fill.
 - **On real nodes:** `three_copies::a_node_that_no_shard_lists_returns_while_etcd_is_down_and_outlives_their_holders`.
 

@@ -385,7 +385,7 @@ fn a_surplus_backup_is_never_the_only_one_in_another_zone() {
         cluster.run(10);
         cluster.dead = (1..12).step_by(2).collect();
         cluster.run(silent_ms);
-        for (shard, stored) in (0..).map(keel_state::ShardId).zip(cluster.map.iter_mut().flatten()) {
+        for (shard, stored) in (0..).map(ShardId).zip(cluster.map.iter_mut().flatten()) {
             (stored.epoch, stored.owner, stored.backups) =
                 (stored.epoch.next(), member(0), vec![member(2), member(1)]);
             cluster.nodes.iter_mut().for_each(|node| node.handle_entry(cluster.now, shard, stored));
@@ -533,18 +533,43 @@ fn a_shard_whose_holders_have_all_ended_waits_for_a_copy_only_if_that_may_have_b
     }
 }
 
-/// Node 2 has been dead since, or came back while etcd was down, was enlisted, and has stalled. The others cannot tell which.
-#[test]
-fn a_shard_does_not_wait_for_a_silent_node_whose_enlistment_was_not_foreseen() {
+/// Both holders of an exposed shard end. Node 2 has long been silent, and the nodes 3 to 5 are new. One `node` of those has this `standing`.
+fn with_both_holders_ended(node: usize, standing: Standing) -> Cluster {
     let mut cluster = Cluster::new(3, 3, 1);
     cluster.dead = vec![2];
     cluster.run(121_000);
     cluster.dead = vec![0, 1, 2];
     (0..3).for_each(|_| cluster.add_node());
     let mut cluster = cluster.in_newest_format();
+    cluster.run(100);
+    report_on(&mut cluster, node, standing);
     (0..2).for_each(|node| cluster.register(&Registration { gone: true, ..registration(node) }));
     cluster.run(2000);
+    cluster
+}
+
+fn report_on(cluster: &mut Cluster, node: usize, standing: Standing) {
+    let epoch = cluster.map[0].as_ref().unwrap().epoch;
+    let report = Report { shard: ShardId(0), epoch, standing };
+    cluster.nodes[node].handle_report(cluster.now, report);
+}
+
+/// Node 2 has been dead since, or came back while etcd was down, was enlisted, and has stalled. The others cannot tell which.
+#[test]
+fn a_shard_does_not_wait_for_a_silent_node_whose_enlistment_was_not_foreseen() {
+    let cluster = with_both_holders_ended(5, Standing::Bystander);
     assert!(entries(&cluster).all(|entry| entry.losses == 1));
+}
+
+#[test]
+fn it_waits_for_one_in_contact_until_that_says_that_it_has_no_copy() {
+    for node in 3..6 {
+        let mut cluster = with_both_holders_ended(node, Standing::Filling);
+        assert!(entries(&cluster).all(|entry| entry.losses == 0));
+        report_on(&mut cluster, node, Standing::LogOnly);
+        cluster.run(2000);
+        assert!(entries(&cluster).all(|entry| entry.losses == 1));
+    }
 }
 
 /// Node 3 took the place of node 2, and has ended before it was filled. That leaves the shard as if it had never been there.

@@ -182,7 +182,7 @@ fn a_record_that_contradicts_the_others_costs_a_backup_only_its_table() {
 /// A node has two plans, and bad memory changes one. Its records are then never in contradiction: it stops, or refuses them.
 #[test]
 fn a_mistake_in_either_of_an_owners_plans_costs_no_backup_its_table_and_no_flow() {
-    let pools = ("nat.pool = ['198.18.0.0/31']", "nat.pool = ['198.18.0.0/29']");
+    let pools = ("nat.pool = ['198.18.0.0/30']", "nat.pool = ['198.18.0.0/29']");
     for ((right, wrong), is_in_workers) in
         MISTAKES.into_iter().chain([pools]).flat_map(|it| [(it, false), (it, true)])
     {
@@ -192,7 +192,10 @@ fn a_mistake_in_either_of_an_owners_plans_costs_no_backup_its_table_and_no_flow(
         let (plan, first) = (right.clone(), Arc::new(Mutex::new((!is_in_workers).then(|| wrong.clone()))));
         let occupancy = move || Occupancy::new(first.lock().unwrap().take().unwrap_or(plan.clone()));
         let mut rig: Rig = Rig::with_occupancy(shards, right.clone(), occupancy);
-        rig.pair.set_sizing(keel_state::Sizing::new(right.table_size()));
+        // With the larger pool, that would give the shard a new table.
+        if shards == 1 {
+            rig.pair.set_sizing(keel_state::Sizing::new(right.table_size()));
+        }
         rig.pair.expect_refusals();
         if is_in_workers {
             rig.pair.owner_mut().function_mut().set_plan(wrong);
