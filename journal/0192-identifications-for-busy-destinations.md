@@ -30,6 +30,12 @@ The fast path must know who has left. So the records are numbered from 1 to 128,
 
 A node of format 15 would expire these records but not use them, so they, and NAT44's numbering that needs them, wait for format 16.
 
+## Small packets keep their own
+
+The first version numbered packets of any size. An independent test then found `tcptraceroute` blind beyond Keel: it knows its probes by their identification, and an error quotes the new one. To restore it would take state for each packet. So a whole packet of up to 576 bytes is left alone, which covers probes and DNS. A path with a smaller MTU can still mix up their fragments.
+
+With every size numbered, `make count` rose from 1,933 to 1,957 instructions for the average packet, in a build that also had a few other changes.
+
 ## What is left
 
 - More than 65,536 packets to one destination in one reassembly time. They pass, and each number waits as long as it can.

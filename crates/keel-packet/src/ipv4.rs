@@ -140,6 +140,12 @@ pub fn has_dont_fragment(packet: &[u8]) -> bool {
     peek(packet).is_none_or(|header| header.fragment.get() & DONT_FRAGMENT != 0)
 }
 
+/// The length that a packet's header gives. It may be cut short after that.
+#[inline(always)]
+pub fn stated_len(packet: &[u8]) -> usize {
+    packet.get(2..4).map_or(0, |len| u16::from_be_bytes([len[0], len[1]]).into())
+}
+
 /// Changes the identification of a sound packet, which may be cut short after its header.
 #[inline(always)]
 pub fn set_identification(packet: &mut [u8], identification: u16) {

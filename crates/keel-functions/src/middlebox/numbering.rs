@@ -8,10 +8,20 @@ use super::{Middlebox, nat64};
 use crate::identification::{RUN, Scope};
 use crate::{Flow, Layout, State};
 
+/// Paths carry so many bytes whole, so a packet that is no longer keeps its own too. An error cannot be given back the identification
+/// that a packet had, and traceroutes know their small probes by that (RFC 5508, REQ-4).
+const NEVER_SPLIT: usize = 576;
+
 impl<L: Layout> Middlebox<L> {
+    /// Whether a whole packet of NAT44 is numbered, if it may be split.
+    #[inline(always)]
+    pub(super) fn numbers_whole(&self, packet: &[u8]) -> bool {
+        self.numbers_all() && ipv4::stated_len(packet) > NEVER_SPLIT
+    }
+
     /// Whether every node knows the counters of busy destinations. Without them NAT44's whole packets would soon wrap the shared ones.
     #[inline(always)]
-    pub(super) fn numbers_all(&self) -> bool {
+    fn numbers_all(&self) -> bool {
         self.format.runtime >= 16
     }
 
@@ -27,7 +37,7 @@ impl<L: Layout> Middlebox<L> {
         if flow.nat64().is_some() || side == Side::Outside {
             return nat64::scope_of(flow, side, headers);
         }
-        if ipv4::has_dont_fragment(packet) || !flow.is_translated() || !self.numbers_all() {
+        if ipv4::has_dont_fragment(packet) || !flow.is_translated() || !self.numbers_whole(packet) {
             return None;
         }
         std::hint::cold_path();
@@ -55,7 +65,7 @@ impl<L: Layout> Middlebox<L> {
         run: u8,
     ) -> Option<u16> {
         let ((source, destination), protocol) = ipv4::addresses(packet).ok().zip(ipv4::protocol(packet))?;
-        let may_be_split = packet.len() > mtu || self.numbers_all() && fragment::is_allowed(packet);
+        let may_be_split = packet.len() > mtu || self.numbers_whole(packet) && fragment::is_allowed(packet);
         (may_be_split && self.plan.is_in_pool(source))
             .then(|| self.identify(state, Scope { source, destination, protocol }, run))
     }

@@ -31,7 +31,7 @@ impl<L: Layout> Middlebox<L> {
         let (source, destination) = ip::addresses(packet)?;
         let mut send = |piece: &[u8]| emit(Exit::Wire(side), &[label, piece].concat());
         // Subscribers who share an address may have chosen the same identification, and only the owner can give a packet another.
-        let is_unnumbered = !self.numbers_all()
+        let is_unnumbered = !self.numbers_whole(packet)
             && side == Side::Outside
             && matches!(source, IpAddr::V4(source) if self.plan.is_in_pool(source))
             && Fragment::parse(packet).is_ok_and(|it| it.offset == 0 && it.is_last);

@@ -9,7 +9,14 @@ use keel_state::Side::{Inside, Outside};
 
 use crate::rig::Rig;
 use crate::ways::{self, Way, with_all_ways};
-use crate::wire::{self, CLIENT, SERVER, Tcp, edit_ip, subscriber};
+use crate::wire::{CLIENT, SERVER, edit_ip, subscriber};
+
+/// Of the shortest UDP packet that a path may split.
+const PAYLOAD: [u8; 549] = [0; _];
+
+fn large_udp(from: SocketAddrV4, to: SocketAddrV4) -> Vec<u8> {
+    ways::udp(from.into(), to.into(), &PAYLOAD)
+}
 
 fn splittable(packet: &[u8]) -> Vec<u8> {
     edit_ip(packet, |ip| (ip.dont_fragment, ip.identification) = (false, 7))
@@ -27,7 +34,7 @@ fn server(n: u32) -> SocketAddrV4 {
 
 /// A datagram that may be split, as Keel gets it.
 fn datagram(way: Way, to: SocketAddrV4) -> Vec<u8> {
-    let packet = ways::udp(way.client(), way.name_for(to.into()), b"hello");
+    let packet = ways::udp(way.client(), way.name_for(to.into()), &PAYLOAD);
     way.wrap(&if matches!(way.client(), SocketAddr::V4(_)) { splittable(&packet) } else { packet })
 }
 
@@ -53,18 +60,20 @@ fn no_identification_repeats_among_whole_packets_of_any_kind_of_subscriber() {
 fn no_identification_repeats_among_whole_packets_of_nat44_whichever_path_they_take() {
     let (mut rig, mut seen) = (Rig::new(""), HashSet::new());
     for from in (1..100).map(|n| subscriber(n, 5000)) {
-        let datagram = wire::udp(from, SERVER);
+        let datagram = large_udp(from, SERVER);
         let external = rig.outbound(&datagram).unwrap();
-        let came = rig.send(Outside, &wire::udp(SERVER, external)).unwrap();
+        let came = rig.send(Outside, &large_udp(SERVER, external)).unwrap();
         let mut error = Vec::new();
         let unreachable =
             etherparse::Icmpv4Type::DestinationUnreachable(etherparse::icmpv4::DestUnreachableHeader::Port);
         let builder = etherparse::PacketBuilder::ipv4(from.ip().octets(), SERVER.ip().octets(), 64);
         builder.icmpv4(unreachable).write(&mut error, &came).unwrap();
         let with_options = edit_ip(&datagram, |ip| ip.options = [1; 4].into());
-        for sent in
-            [datagram, with_options, Tcp::syn(0).between(from, SERVER), wire::ping(from, SERVER), error]
-        {
+        let ip = || etherparse::PacketBuilder::ipv4(from.ip().octets(), SERVER.ip().octets(), 64);
+        let (mut syn, mut ping) = (Vec::new(), Vec::new());
+        ip().tcp(from.port(), SERVER.port(), 0, 1000).syn().write(&mut syn, &PAYLOAD).unwrap();
+        ip().icmpv4_echo_request(from.port(), 1).write(&mut ping, &PAYLOAD).unwrap();
+        for sent in [datagram, with_options, syn, ping, error] {
             for left in [(); 2].map(|()| rig.send(Inside, &splittable(&sent)).unwrap()) {
                 assert!(seen.insert((left[9], identification_of(&left))), "{left:?} repeats one");
             }
@@ -75,12 +84,25 @@ fn no_identification_repeats_among_whole_packets_of_nat44_whichever_path_they_ta
 #[test]
 fn a_packet_keeps_its_own_if_it_may_not_be_split_or_does_not_leave_from_the_pool() {
     let mut rig = Rig::<Wide>::in_layout(1, &with_all_ways(""));
-    let atomic = edit_ip(&wire::udp(CLIENT, SERVER), |ip| ip.identification = 7);
-    let answer = splittable(&wire::udp(SERVER, rig.outbound(&atomic).unwrap()));
+    let atomic = edit_ip(&large_udp(CLIENT, SERVER), |ip| (ip.dont_fragment, ip.identification) = (true, 7));
+    let answer = splittable(&large_udp(SERVER, rig.outbound(&atomic).unwrap()));
     for (side, sent) in [(Inside, atomic), (Inside, datagram(Way::Untranslated, SERVER)), (Outside, answer)] {
         assert_eq!([(); 2].map(|()| identification_of(&rig.send(side, &sent).unwrap())), [7; 2]);
     }
     assert_eq!(counters(&rig), 0);
+}
+
+#[test]
+fn an_error_quotes_a_traceroutes_probe_with_the_identification_that_it_had() {
+    let mut rig = Rig::new("");
+    for payload in [0, 0, PAYLOAD.len() - 1] {
+        let probe = splittable(&ways::udp(CLIENT.into(), SERVER.into(), &PAYLOAD[..payload]));
+        let (left, mut error) = (rig.send(Inside, &probe).unwrap(), Vec::new());
+        let expired = etherparse::icmpv4::TimeExceededCode::TtlExceededInTransit;
+        let builder = etherparse::PacketBuilder::ipv4([192, 0, 2, 1], left[12..16].try_into().unwrap(), 64);
+        builder.icmpv4(etherparse::Icmpv4Type::TimeExceeded(expired)).write(&mut error, &left[..28]).unwrap();
+        assert_eq!(identification_of(&rig.send(Outside, &error).unwrap()[28..]), 7);
+    }
 }
 
 /// Of thirteen servers, two have the same counter at first. None is sent 65,536 packets.
@@ -138,8 +160,8 @@ fn only_a_counter_that_would_wrap_within_two_minutes_costs_more_records_and_they
 fn an_address_has_at_most_128_busy_destinations_and_they_leave_the_tables_reserve() {
     for (settings, records) in [("", 1 + 128), ("flows.max = 200", 0), ("flows.max = 202", 1)] {
         let mut rig = Rig::new(&format!("{settings}\n nat.port_block = 16"));
-        let sent = Vec::from_iter((0..200).map(|n| wire::udp(subscriber(n + 1, 5000), server(n))));
-        sent.iter().for_each(|it| _ = rig.send(Inside, it).unwrap());
+        let sent = Vec::from_iter((0..200).map(|n| large_udp(subscriber(n + 1, 5000), server(n))));
+        sent.iter().for_each(|it| _ = rig.send(Inside, &edit_ip(it, |ip| ip.dont_fragment = true)).unwrap());
         for packet in sent.iter().map(|it| splittable(it)) {
             (0..300).for_each(|_| _ = rig.send(Inside, &packet).unwrap());
         }
