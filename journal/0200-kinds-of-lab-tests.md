@@ -77,3 +77,10 @@ Loops that remain raise a flood until it is heavy enough, or repeat a request th
 ## What a failure leaves
 Each lab copies its logs and configurations to `KEEL_LAB_LOGS` as it is removed, so that also covers a lab that never came up, and those of the bench and the demo. The runner deletes the folder of a test that passed.
 `make test` goes on after a stage has failed, and repeats that stage's last lines at the end, since often only the end of its output is kept.
+
+## The first whole run
+
+It took 590 s on 32 CPUs, beside compilers and two other labs, and 374 of 379 passed. Three failures were a change of `keel policy show`.
+
+- `overload::it_sheds_packets_and_causes_no_failover` could not overload its nodes. That run had a lowered priority, which its flood inherited and its nodes did not. It passed twice at the usual one. A timed test now has a session of its own, so that its neighbours cannot do the same.
+- `kept_copies` waited 7.8 s, where it takes 20 ms, for a kept copy to have 300,000 flows, and a new copy was complete meanwhile. The scene opens just that many, and 600 of them were queries, which end after 10 s. That cause is by reading. They now go to other ports.

@@ -168,7 +168,8 @@ impl Scene {
         let bind = |address: &Ipv4Addr| udp(&self.lab, Side::Inside, SocketAddrV4::new(*address, 999));
         let bind_all = |addresses: &[Ipv4Addr]| addresses.iter().map(bind).collect::<Result<Vec<_>>>();
         let sockets = [bind_all(&self.subscribers[0])?, bind_all(&self.subscribers[1])?];
-        let mut remotes = (1..=u16::MAX).map(|port| server(250, port));
+        // Flows to `timeouts.query_ports` would end within the test.
+        let mut remotes = (1024..=u16::MAX).map(|port| server(250, port));
         wait::until("the two shards to fill", || {
             let nodes = self.lab.cluster().status()?.nodes;
             let is_short = [PARTNER, STALLED].map(|owner| nodes[owner].flows_owned < IDLE_FLOWS);
