@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from datetime import datetime
 
 from .calls import NAT64, Call, subscriber_of
-from .lives import ENDS_WITHIN_S, Life, Span, is_delivered, lives_of, may_be_live, merged, outages
+from .lives import ENDS_WITHIN_S, Life, Span, is_delivered, lives_of, may_be_live, may_have_woken, merged, outages
 from .packets import ESP, GRE, ICMP, SIX_IN_FOUR, SYN, TCP, TUNNELS, UDP, End
 from .record import Record, Sent
 
@@ -24,7 +24,7 @@ CHECKS = {
     "commands": "`keel apply --rejudge` succeeds, and `keel verify` finds no difference",
     "freed": "no flow is left once all have been idle for long enough",
     "flow log": "each flow that emitted a packet reaches the collector",
-    "opened once": "no flow is logged as opening while it is live",
+    "opened once": "no flow is logged as opening while it is live, but for a sleeper that wakes",
     "no other": "no flow is logged that nobody tried to open",
     "blocks": "each block that was used reaches the collector, with its subscriber",
     "who": "`keel who` names the subscriber, with its realm",
@@ -209,6 +209,7 @@ class Judge:
                 is_logged = any(began - 0.1 <= it <= life.born for it in times) or any(it <= life.born for it in by_callee)
                 self.check("flow log", is_logged, life.born, life.call, key, times)
                 again = [it for it in (*times, *by_callee) if life.born < it < last]
+                again = [it for it in again if not (is_in(self.troubled, it) and may_have_woken(life, it, self.scenario["timeout"]))]
                 self.check("opened once", not again, min(again, default=0), life.call, key)
         # What the caller's address and port became is known only if a packet arrived.
         tried = {key[:4] + key[5:] * (key[2] == "inside") for call in self.record.calls for key in keys(call, call.caller)}

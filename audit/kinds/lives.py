@@ -10,6 +10,8 @@ from .record import Record, Sent
 Span = tuple[float, float]
 # A flow may expire a second late, and its last packet may have waited on the way.
 LATE_S = 1.3
+# A packet that has waited for longer than this in all is dropped.
+HELD_S = 1
 # Keel may take a shorter gap for an outage, may notice it late, and may take it to end later than it did.
 SHORTEST_OUTAGE_S, NOTICED_WITHIN_S, ENDS_WITHIN_S = 0.6, 0.5, 1.5
 
@@ -21,6 +23,7 @@ class Life:
     seen_as: End
     born: float
     until: float
+    first_sent: float
     packets: list[Sent] = field(default_factory=list)  # all that its ends sent it meanwhile
 
 
@@ -43,7 +46,7 @@ def lives_of(record: Record, call: Call) -> list[Life]:
             elif prolongs(call, sent) and call.habit != "idle":
                 life.until = max(life.until, sent.time + 4 * PACE_S)
         if not life and sent.role == "caller" and sent.arrivals:
-            lives.append(life := Life(call, sent.arrivals[0][1].source, sent.arrivals[0][0], sent.time + timeout))
+            lives.append(life := Life(call, sent.arrivals[0][1].source, sent.arrivals[0][0], sent.time + timeout, sent.time))
         stop = next((it for it in stops if sent.time < it["start"]), None)
         if life and stop and sent.arrivals and prolongs(call, sent) and stop["start"] + NOTICED_WITHIN_S < life.until:
             life.until = stop["end"] + timeout
@@ -89,3 +92,13 @@ def may_be_live(call: Call, packets: list[Sent], timeout: float, excuses: list[S
 
 def is_delivered(call: Call, sent: Sent) -> bool:
     return any(packet.destination == (call.callee if sent.role == "caller" else call.caller) for _, packet in sent.arrivals)
+
+
+def may_have_woken(life: Life, time: float, timeout: float) -> bool:
+    """No packet has passed for a whole timeout, and an end that can wake the flow has just sent one."""
+    call = life.call
+    packets = [it for it in life.packets if prolongs(call, it)]
+    passed = max((it.time for it in packets if is_delivered(call, it) and it.arrivals[0][0] < time), default=life.first_sent)
+    wakers = (it for it in packets if it.role == "caller" or call.callee.place != "outside")
+    # An event's time is cut to the millisecond.
+    return passed + timeout < time and any(time - HELD_S < it.time < time + 0.001 for it in wakers)
