@@ -251,3 +251,21 @@ The first seed is that of the earlier breach, though the new episode changes its
 | `8f40e55c` | --bad-path | 50 | 1196670759000, 2585375570000, 1976650432000, 546184957000 |
 | `8f40e55c` | --lasting-cuts | 50 | 3934349956000, 1442998059000, 2485758825000, 1851515859000 |
 | `8f40e55c` | --heat --copies 3 | 50 | 1333801420000, 1082256316000, 2357742497000, 3817812508000 |
+
+## After expiry by credit
+
+Two independent tests ran on the real programs of that change, on VXLAN and on crowded CPUs.
+
+**The record of clients.** A recorder of its own sent 329,000 packets on 15,000 flows of NAT44, NAT64 and IPv6, through 69 episodes with a rolling upgrade. No flow that kept sending was cut, no far end got in late, and no port rested too briefly. Two idle flows that were shut out in the upgrade could not be timed, and twelve repeats showed none. It found three ways in which a sleeper woke by a policy that had been replaced.
+
+`audit/run-kinds shared`, seed 1422752767, judged 728,000 packets, and failed four checks.
+
+| Check | Count | What it was |
+|---|---|---|
+| Opened once | 162 | The judge's fault, and mended: a flow is logged again as it wakes |
+| An idle far end got in | 26 | Hairpins, after all outside routers were lost. Open |
+| | 5 | A new owner widens a fault. One of the shards had only moved, so that cause is inferred |
+| | 67 | After a one-way partition. Not examined |
+| One holder; packets pass | 14; 2 | Tunnels that gave way to a neighbour's, by reading. One had kept sending into a partition, which no node could see |
+
+**An operator's trial** found that `forget --folder` trusted a damaged copy of flows, that `resend` could succeed without a forgotten node's events, that errors quoted a changed identification, and that a blackout keeps owed blocks from a dead collector.
