@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use keel_cluster::Registration;
 
 use super::who::time;
 use crate::admin::Client;
@@ -56,6 +57,8 @@ impl Resend {
             let client = Client::find(config).await?;
             client.record_command().await;
             let nodes = Vec::from_iter(client.members().iter().filter(|node| !node.gone).cloned());
+            // Before any disk is read, since copying may end meanwhile.
+            let forgotten = forgotten(config, client.members()).await;
             let connection = connect_to_collector(collector, config, DOMAIN)
                 .with_context(|| format!("cannot reach the collector at {collector}"))?;
             let mut resending = Resending::new(&nodes, client.credentials(), times, connection, rate)?;
@@ -71,13 +74,8 @@ impl Resend {
             if wants(Kind::Flows) && is_old && (flows > 0 || client.plan(config).await?.logs_flows()) {
                 say!("Flows are kept for only {hours} hours (`log.keep_flows_hours`).");
             }
-            let unread = Vec::from_iter(resending.unread.into_values());
-            match &unread[..] {
-                [] => {}
-                [one] => {
-                    say!("One node could not be read ({one}), so its events came from their second disks.")
-                }
-                _ => bail!("events may be left out, since these could not be read: {}", unread.join("; ")),
+            for remark in judge(resending.unread.into_values().collect(), &forgotten)? {
+                say!("{remark}");
             }
             let omissions = Vec::from_iter(resending.omissions);
             ensure!(omissions.is_empty(), "events were left out: {}", omissions.join("; "));
@@ -96,5 +94,78 @@ impl Resend {
             return Err(format!("the end, {until}, is before the start, {from}"));
         }
         Ok([from, until])
+    }
+}
+
+/// What is known of the second copies of a forgotten node's events.
+#[derive(Clone, Copy, PartialEq)]
+enum Copying {
+    /// No `keel forget` is known to have seen it end.
+    Unseen,
+    Ended,
+    /// It ended only after another node had gone too, which has not been back.
+    EndedLate,
+}
+
+/// The forgotten `members`, by name. If etcd does not answer, nothing is known of them.
+async fn forgotten(config: &Config, members: &[Registration]) -> Vec<(String, Copying)> {
+    let gone = Vec::from_iter(members.iter().filter(|node| node.gone));
+    let mut etcd = if gone.is_empty() { None } else { config.etcd().await.ok() };
+    let mut forgotten = Vec::new();
+    for node in &gone {
+        let note = match &etcd {
+            Some(etcd) => etcd.copied_with(node.member).await.ok(),
+            None => None,
+        };
+        etcd = etcd.filter(|_| note.is_some());
+        let copying = match note.flatten() {
+            Some(runs) if runs.iter().all(|run| gone.iter().any(|it| it.member == *run)) => {
+                if runs.len() > 1 { Copying::EndedLate } else { Copying::Ended }
+            }
+            _ => Copying::Unseen,
+        };
+        forgotten.push((node.name.clone(), copying));
+    }
+    forgotten
+}
+
+/// What to say of the disks that were not read. Fails if an event could have had both its copies on them.
+fn judge(mut unread: Vec<String>, forgotten: &[(String, Copying)]) -> Result<Vec<String>> {
+    let named = |copying| forgotten.iter().filter(move |it| it.1 == copying).map(|it| &*it.0);
+    unread.extend(named(Copying::Unseen).map(|name| {
+        format!(
+            "{name}: it is forgotten, and etcd does not show that `keel forget {name}` saw its log copied"
+        )
+    }));
+    let mut remarks = match &unread[..] {
+        [] => Vec::new(),
+        [one] => {
+            vec![format!("One node could not be read ({one}), so its events came from their second disks.")]
+        }
+        _ => bail!("events may be left out, since these could not be read: {}", unread.join("; ")),
+    };
+    let late = Vec::from_iter(named(Copying::EndedLate)).join(", ");
+    if !late.is_empty() {
+        remarks.push(format!(
+            "{late} were forgotten together. Events that only they had are left out, unless `keel forget --folder` has copied them."
+        ));
+    }
+    Ok(remarks)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Copying::{Ended, EndedLate, Unseen};
+    use super::*;
+
+    #[test]
+    fn a_forgotten_node_counts_as_unread_until_its_log_was_seen_copied() {
+        let remarks = |down: usize, forgotten: &[Copying]| {
+            let forgotten = Vec::from_iter(forgotten.iter().map(|&it| ("n3".to_owned(), it)));
+            judge(vec!["n4: no answer".to_owned(); down], &forgotten).ok().map(|it| it.len())
+        };
+        assert_eq!([remarks(1, &[Unseen]), remarks(0, &[Unseen, Unseen]), remarks(2, &[])], [None; 3]);
+        assert_eq!([remarks(1, &[Ended]), remarks(0, &[Unseen]), remarks(0, &[EndedLate; 2])], [Some(1); 3]);
+        assert_eq!(remarks(0, &[Ended, Ended]), Some(0));
     }
 }

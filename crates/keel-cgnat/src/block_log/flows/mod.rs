@@ -8,6 +8,7 @@ mod export;
 mod format_15;
 mod record;
 mod requests;
+mod salvage;
 mod segment;
 mod store;
 #[cfg(test)]
@@ -30,6 +31,7 @@ pub(crate) use self::format_15::{KeepFlows, Tails};
 pub(super) use self::record::Page;
 pub(crate) use self::requests::FlowRequest;
 pub(super) use self::requests::Peer;
+pub(super) use self::salvage::salvage;
 pub(super) use self::segment::Name;
 pub(crate) use self::store::FlowStore;
 use self::twins::Twins;
@@ -168,30 +170,4 @@ impl<H: FlowHost> FlowLog<H> {
             sleep(LOOK_EVERY).await;
         }
     }
-}
-
-/// Gives two of the `nodes` each segment of a forgotten node's `store` that none of them has whole. They make second copies of the rest.
-pub(super) async fn salvage(
-    store: &FlowStore,
-    nodes: &[&Registration],
-    credentials: &Credentials,
-) -> Result<()> {
-    store.load()?;
-    let kept_from_ms = calendar_ms().saturating_sub(store.keep().as_millis() as u64);
-    let segments = store.select(|it| it.undelivered() > 0 || it.header.times_ms[1] >= kept_from_ms);
-    let mut peers = Vec::new();
-    for node in nodes.iter().filter(|_| !segments.is_empty()) {
-        let listed = Peer::connect(node, credentials).await?.list(0..=u64::MAX).await?;
-        peers.push((*node, std::collections::BTreeMap::from_iter(listed)));
-    }
-    for (name, segment) in segments {
-        peers.sort_by_key(|(_, lengths)| lengths.get(&name).copied());
-        let [.., (second, _), (first, lengths)] = &peers[..] else { unreachable!("there are two") };
-        if lengths.get(&name).copied().unwrap_or(0) < segment.len {
-            for (node, twin) in [(first, second), (second, first)] {
-                Peer::connect(node, credentials).await?.fill(store, name, twin.member).await?;
-            }
-        }
-    }
-    Ok(())
 }

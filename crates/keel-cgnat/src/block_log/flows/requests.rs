@@ -160,6 +160,23 @@ impl Peer {
         Ok(has)
     }
 
+    /// Overwrites a part of a segment that it has been [filled](Self::fill) with.
+    pub(super) async fn mend(
+        &mut self,
+        store: &FlowStore,
+        (name, start): Place,
+        sound: &[u8],
+        twin: Member,
+    ) -> Result<()> {
+        let segment = store.get(name).with_context(|| format!("{name} has just been deleted"))?;
+        let (Header { times_ms, cursor, .. }, idle_s) = (segment.header, store.idle_s(&segment) as u32);
+        for (offset, records) in (start..).step_by(IN_PUT).zip(sound.chunks(IN_PUT)) {
+            let (records, twin) = (records.to_vec(), (twin, segment.len));
+            self.put(Put { name, offset, records, twin, times_ms, cursor, idle_s }).await?;
+        }
+        Ok(())
+    }
+
     async fn put(&mut self, put: Put) -> Result<u64> {
         let Reply::Len(len) = self.ask(FlowRequest::Put(put)).await? else { bail!(self.nonsense()) };
         Ok(len)
@@ -177,11 +194,27 @@ impl Peer {
         Ok(it)
     }
 
-    pub async fn read(&mut self, (name, offset): Place) -> Result<Page> {
+    pub async fn read(&mut self, place: Place) -> Result<Page> {
+        self.read_bytes(place).await.map(Page::of)
+    }
+
+    /// Its copy of the segment, sound or not.
+    pub(super) async fn read_all(&mut self, name: Name) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        loop {
+            let page = self.read_bytes((name, bytes.len() as u64)).await?;
+            if page.is_empty() {
+                return Ok(bytes);
+            }
+            bytes.extend(page);
+        }
+    }
+
+    async fn read_bytes(&mut self, (name, offset): Place) -> Result<Vec<u8>> {
         let Reply::Records(it) = self.ask(FlowRequest::Read(name, offset)).await? else {
             bail!(self.nonsense())
         };
-        Ok(Page::of(it))
+        Ok(it)
     }
 
     async fn ask(&mut self, request: FlowRequest) -> Result<Reply> {

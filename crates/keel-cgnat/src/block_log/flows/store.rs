@@ -100,6 +100,16 @@ impl FlowStore {
         Ok(())
     }
 
+    /// Fails if [`load`](Self::load) has passed over a file. Only for a folder that no node is using.
+    pub(super) fn check_all_opened(&self) -> Result<()> {
+        for file in fs::read_dir(&self.0.folder).into_iter().flatten() {
+            let file = file?;
+            let name = file.file_name().to_str().and_then(Name::of_file);
+            ensure!(name.is_none_or(|it| self.get(it).is_some()), "cannot read {}", file.path().display());
+        }
+        Ok(())
+    }
+
     pub(super) fn check_loaded(&self) -> Result<()> {
         ensure!(self.0.is_loaded.load(Ordering::Relaxed), "it has not read its folder of flows yet");
         Ok(())

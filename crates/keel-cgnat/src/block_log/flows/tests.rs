@@ -379,6 +379,33 @@ async fn a_forgotten_nodes_folder_gives_back_what_no_other_has() {
 }
 
 #[tokio::test]
+async fn a_forgotten_nodes_folder_mends_copies_that_are_as_long_as_its_own_and_spoils_none() {
+    let mut cluster = Cluster::new("...").await;
+    cluster.report(2, 0..10_000).await;
+    let mut bytes = fs::read(&cluster.files(0)[0]).unwrap();
+    bytes[1024..1536].fill(0);
+    fs::write(&cluster.files(0)[0], bytes).unwrap();
+    cluster.damage(2, 150_000);
+    cluster.members.pop();
+    cluster.cut_off(&[]);
+    cluster.tend(0).await;
+    cluster.damage(1, 120_000);
+    salvage(&cluster.start(2).store, &Vec::from_iter(&cluster.members), &credentials()).await.unwrap();
+    assert_eq!(cluster.counts()[..2], [10_000, 10_000]);
+}
+
+#[tokio::test]
+async fn a_forgotten_nodes_folder_is_refused_if_a_file_cannot_be_opened() {
+    let mut cluster = Cluster::new("...").await;
+    cluster.report(2, 0..5).await;
+    let file = cluster.files(2).remove(0);
+    fs::remove_file(&file).unwrap();
+    std::os::unix::fs::symlink("nowhere", file).unwrap();
+    let (store, nodes) = (cluster.start(2).store, Vec::from_iter(&cluster.members[..2]));
+    assert!(salvage(&store, &nodes, &credentials()).await.unwrap_err().to_string().contains("cannot read"));
+}
+
+#[tokio::test]
 async fn damage_to_one_copy_costs_no_event_and_to_both_is_told() {
     let mut cluster = Cluster::new("..").await;
     cluster.report(0, 0..5).await;
