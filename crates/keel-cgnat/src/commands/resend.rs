@@ -5,7 +5,6 @@ use std::num::NonZeroU32;
 use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use keel_cluster::Registration;
 
 use super::who::time;
 use crate::admin::Client;
@@ -58,7 +57,7 @@ impl Resend {
             client.record_command().await;
             let nodes = Vec::from_iter(client.members().iter().filter(|node| !node.gone).cloned());
             // Before any disk is read, since copying may end meanwhile.
-            let forgotten = forgotten(config, client.members()).await;
+            let forgotten = forgotten(config).await.ok();
             let connection = connect_to_collector(collector, config, DOMAIN)
                 .with_context(|| format!("cannot reach the collector at {collector}"))?;
             let mut resending = Resending::new(&nodes, client.credentials(), times, connection, rate)?;
@@ -74,7 +73,7 @@ impl Resend {
             if wants(Kind::Flows) && is_old && (flows > 0 || client.plan(config).await?.logs_flows()) {
                 say!("Flows are kept for only {hours} hours (`log.keep_flows_hours`).");
             }
-            for remark in judge(resending.unread.into_values().collect(), &forgotten)? {
+            for remark in judge(resending.unread.into_values().collect(), forgotten.as_deref())? {
                 say!("{remark}");
             }
             let omissions = Vec::from_iter(resending.omissions);
@@ -107,30 +106,36 @@ enum Copying {
     EndedLate,
 }
 
-/// The forgotten `members`, by name. If etcd does not answer, nothing is known of them.
-async fn forgotten(config: &Config, members: &[Registration]) -> Vec<(String, Copying)> {
-    let gone = Vec::from_iter(members.iter().filter(|node| node.gone));
-    let mut etcd = if gone.is_empty() { None } else { config.etcd().await.ok() };
+/// The forgotten nodes, by name.
+async fn forgotten(config: &Config) -> Result<Vec<(String, Copying)>> {
+    let etcd = config.etcd().await?;
+    let gone = Vec::from_iter(etcd.read().await?.registrations.into_iter().filter(|node| node.gone));
+    let is_gone = |run: &_| gone.iter().any(|it| it.member == *run);
     let mut forgotten = Vec::new();
     for node in &gone {
-        let note = match &etcd {
-            Some(etcd) => etcd.copied_with(node.member).await.ok(),
-            None => None,
-        };
-        etcd = etcd.filter(|_| note.is_some());
-        let copying = match note.flatten() {
-            Some(runs) if runs.iter().all(|run| gone.iter().any(|it| it.member == *run)) => {
-                if runs.len() > 1 { Copying::EndedLate } else { Copying::Ended }
-            }
-            _ => Copying::Unseen,
+        let copying = match etcd.copied_with(node.member).await?.filter(|runs| runs.iter().all(is_gone)) {
+            None => Copying::Unseen,
+            Some(runs) if runs.len() > 1 => Copying::EndedLate,
+            Some(_) => Copying::Ended,
         };
         forgotten.push((node.name.clone(), copying));
     }
-    forgotten
+    Ok(forgotten)
 }
 
 /// What to say of the disks that were not read. Fails if an event could have had both its copies on them.
-fn judge(mut unread: Vec<String>, forgotten: &[(String, Copying)]) -> Result<Vec<String>> {
+/// The `forgotten` are not known if etcd did not answer.
+fn judge(mut unread: Vec<String>, forgotten: Option<&[(String, Copying)]>) -> Result<Vec<String>> {
+    let Some(forgotten) = forgotten else {
+        let doubt =
+            "etcd does not answer, so it is not known whether a forgotten node had events that no other has";
+        ensure!(
+            unread.is_empty(),
+            "events may be left out: {doubt}, and these could not be read: {}",
+            unread.join("; ")
+        );
+        return Ok(vec![format!("Every node was read, but {doubt}.")]);
+    };
     let named = |copying| forgotten.iter().filter(move |it| it.1 == copying).map(|it| &*it.0);
     unread.extend(named(Copying::Unseen).map(|name| {
         format!(
@@ -162,10 +167,11 @@ mod tests {
     fn a_forgotten_node_counts_as_unread_until_its_log_was_seen_copied() {
         let remarks = |down: usize, forgotten: &[Copying]| {
             let forgotten = Vec::from_iter(forgotten.iter().map(|&it| ("n3".to_owned(), it)));
-            judge(vec!["n4: no answer".to_owned(); down], &forgotten).ok().map(|it| it.len())
+            judge(vec!["n4: no answer".to_owned(); down], Some(&forgotten)).ok().map(|it| it.len())
         };
         assert_eq!([remarks(1, &[Unseen]), remarks(0, &[Unseen, Unseen]), remarks(2, &[])], [None; 3]);
         assert_eq!([remarks(1, &[Ended]), remarks(0, &[Unseen]), remarks(0, &[EndedLate; 2])], [Some(1); 3]);
         assert_eq!(remarks(0, &[Ended, Ended]), Some(0));
+        assert!(judge(vec!["n4".to_owned()], None).is_err() && judge(Vec::new(), None).unwrap().len() == 1);
     }
 }
