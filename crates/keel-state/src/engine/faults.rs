@@ -39,7 +39,7 @@ impl<F: NetworkFunction> Engine<F> {
     }
 
     /// The latest known faults that this worker's shards have made up for, each with its end. The oldest comes first.
-    pub fn credits(&self) -> impl Iterator<Item = (Time, ShardId, Credit)> {
+    pub fn credits(&self) -> impl DoubleEndedIterator<Item = (Time, ShardId, Credit)> {
         self.surroundings.credits.iter().copied()
     }
 
