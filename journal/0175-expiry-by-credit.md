@@ -27,6 +27,7 @@ Three more were found by faults on real processes: a node that stutters kept its
 
 ## Wrong guesses
 - A new owner first dated a cut that was not in its notes by when it saw it. The model check found three histories in 1,500 in which a flow then lost up to a second. It now dates it from when the shard last served.
+- The notes first had a suspicion that had just ended as one in force. Each takeover then kept it for three more seconds, and a later partition was dated from it (in 6,000 histories).
 - Stale drops were first counted at the turn after the drop. But a worker that wakes has its turn before it looks at its gate, so the stop was counted as 10 ms.
 - Notes of format 15 first counted as a fault by themselves, so every planned move made flows sleep. The test of all settings found it.
 

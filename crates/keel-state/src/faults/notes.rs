@@ -95,13 +95,14 @@ const NONE: u32 = u32::MAX;
 #[repr(C, packed)]
 struct Noted {
     kind: FaultKind,
-    /// Of a cut that is in force, or else [`UNPAID`].
+    /// Of a cut that is in force, or else [`UNPAID`]. A suspicion that has ended has [`ENDED`], and the milliseconds in which it may yet be confirmed.
     digest: u32,
     since: ShardTime,
 }
 
 /// The fault has ended, or there was no room for its digest.
 const UNPAID: u32 = 0;
+const ENDED: u32 = 2;
 
 fn digest(cut: &Cut) -> u32 {
     let hash = match cut {
@@ -175,6 +176,14 @@ fn into_faults(head: &Head, noted: &[Noted], now: ShardTime, cuts: &[Cut]) -> Fa
         let since = now.minus_millis(age_ms);
         let seen = cuts.iter().find(|it| FaultKind::of(Some(it)) == kind && digest(it) == noted);
         match seen.cloned().or_else(|| kind.widest()) {
+            Some(cut @ Cut::Suspected) if noted >= ENDED => {
+                let settled_at = served_at.plus_millis((noted - ENDED).min(super::CONFIRMED_WITHIN_MS));
+                faults.cuts.push(Watched {
+                    cut,
+                    since: None,
+                    earlier: Some(Streak { since, lost_ms: 0, settled_at }),
+                })
+            }
             Some(cut) if noted != UNPAID => {
                 faults.cuts.push(Watched { cut, since: Some(since), earlier: None })
             }
@@ -213,7 +222,15 @@ impl Faults {
         let cuts =
             self.cuts.iter().filter(|it| it.since.is_some() || it.cut == Cut::Suspected).filter_map(|it| {
                 let since = it.earlier.map(|it| it.since).or(it.since)?;
-                Some(Noted { kind: FaultKind::of(Some(&it.cut)), digest: digest(&it.cut), since })
+                let ended = it
+                    .earlier
+                    .filter(|_| it.since.is_none())
+                    .map(|it| ENDED + it.settled_at.age_of(served_at));
+                Some(Noted {
+                    kind: FaultKind::of(Some(&it.cut)),
+                    digest: ended.unwrap_or_else(|| digest(&it.cut)),
+                    since,
+                })
             });
         let mut noted = Vec::from_iter(cuts);
         let unnamed = noted.split_off(noted.len().min(MOST_NAMED)).into_iter().map(|it| (it.kind, it.since));

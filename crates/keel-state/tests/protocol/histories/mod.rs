@@ -207,7 +207,7 @@ impl World {
             let judge = Judge { now: self.now, life, faults: &self.faults, timeouts: self.timeouts };
             let story = |breach| {
                 format!(
-                    "{breach}: {vitality:?} at {}, {life:?}, {:?}, {:#?}",
+                    "{breach}: {vitality:?} at {}, {life:?}, {:?}, {:?}",
                     judge.now, judge.timeouts, judge.faults
                 )
             };
@@ -308,4 +308,10 @@ fn random_histories_keep_the_promise() {
         shortest.unwrap().0,
         shortest.unwrap().1
     );
+}
+
+/// A takeover once let a suspicion that had ended be confirmed for three more seconds.
+#[test]
+fn so_does_one_with_a_takeover_between_a_suspicion_and_a_later_partition() {
+    World::new(4439).play().unwrap();
 }
