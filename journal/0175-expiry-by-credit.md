@@ -31,6 +31,16 @@ Three more were found by faults on real processes: a node that stutters kept its
 - Stale drops were first counted at the turn after the drop. But a worker that wakes has its turn before it looks at its gate, so the stop was counted as 10 ms.
 - Notes of format 15 first counted as a fault by themselves, so every planned move made flows sleep. The test of all settings found it.
 
+## What sleeping costs
+`harborline-failover.toml` at scale 0.02 and pace 1, on four nodes over VXLAN, one run each, reading `table_records_used` every 4 s. It has a kill and a pause, and its UDP timeout is 30 s.
+
+| Records, of 376,320 | Before | With sleep |
+|---|---|---|
+| With no fault | 140,800 | 143,000. Flows now end 300 ms after their deadline, and not 100, so that a fault can be seen first |
+| Most, 30 s after a failover | 142,300 | 207,700, which is 46% more |
+
+No sleeper had to give way, none woke, and the run had no breach. The growth is the timed-out UDP flows of one timeout. The machine was crowded, so its times say nothing.
+
 ## The model
 `keel-state/tests/protocol/histories` plays random faults against the real engine, and a judge bounds each flow from both sides by the true history. The `rule-09-*` variants plant the mistakes that a model of the design had been tried with.
 It leaves out TCP, ports and quotas, which the NAT's `sleep` tests have for each kind of flow, and faults of days, which have tests of their own.

@@ -58,6 +58,12 @@ impl<F: NetworkFunction> Engine<F> {
         owner.note_cuts(now, cuts);
     }
 
+    /// This worker's owner of a shard turns out to have been replaced. What it gave since its last commit has reached no copy.
+    pub(super) fn withdraw_credits(&mut self, id: ShardId) {
+        let committed_at = self.shards[id.index()].commits.advanced_at;
+        self.surroundings.credits.retain(|&(at, shard, _)| shard != id || Some(at) < committed_at);
+    }
+
     /// A node has failed. Until the routers noticed, they sent it packets of every shard.
     pub(super) fn note_failover(&mut self, now: Time) {
         self.for_each_owner(|owner| {

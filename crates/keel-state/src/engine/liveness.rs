@@ -38,7 +38,7 @@ pub struct Liveness {
 #[derive(Default)]
 pub(super) struct CommitWatch {
     committed: Seq,
-    advanced_at: Option<Time>,
+    pub advanced_at: Option<Time>,
     /// The end of the log, and when that was first seen.
     newest: (Seq, Time),
     /// An owner times one batch at a time.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Custody, Engine, Role};
+use super::{Custody, Engine, Role, Shard};
 use crate::backup::Backup;
 use crate::clock::ShardClock;
 use crate::comparison::Comparison;
@@ -89,6 +89,13 @@ impl<F: NetworkFunction> Engine<F> {
         }
         if entry.cause.is_failover() {
             self.note_failover(now);
+        }
+        let Shard { owner, epoch, .. } = self.shards[id.index()];
+        if owner == Some(self.me)
+            && entry.owner != self.me
+            && (entry.cause.is_failover() || entry.epoch != epoch.next())
+        {
+            self.withdraw_credits(id);
         }
         let has_custody = self.review_custody(id, entry);
         let shard = &mut self.shards[id.index()];

@@ -453,3 +453,33 @@ fn an_owner_that_keeps_dropping_stale_packets_has_an_outage() {
     assert_eq!(shard.owner().events().get(Event::DropStale), 40);
     assert!(shard.lets_far_end_in(1));
 }
+
+/// No turn comes between the end of the cut and the packet.
+#[test]
+fn a_far_end_gets_in_before_the_walk_has_come_to_a_flow_that_timed_out_before_its_cut_was_seen() {
+    let mut shard = Shard::new();
+    shard.run_with(5200, |_| true);
+    for (cuts, seconds) in [(&[Cut::Shards([ShardId(3)].into())][..], 2), (&[], 0)] {
+        let now = shard.network.now;
+        shard.owner().set_cuts(now, cuts);
+        shard.run(seconds);
+    }
+    assert!(shard.lets_far_end_in(1));
+    assert_eq!(shard.owner().events().get(Event::RecordsCredited), 0);
+}
+
+#[test]
+fn an_owner_that_was_replaced_while_it_was_paused_tells_of_no_outage() {
+    for is_replaced in [false, true] {
+        let mut shard = Shard::new();
+        shard.network.down = vec![0];
+        let entry = Entry { cause: Cause::Takeover, ..next_entry(&shard.entry, &[1, 2]) };
+        (1..3).filter(|_| is_replaced).for_each(|node| shard.network.adopt(node, SHARD, &entry));
+        shard.run(5);
+        shard.network.down.clear();
+        shard.run_with(100, |_| true);
+        assert_eq!(shard.owner().credits().count(), 1);
+        shard.network.adopt(0, SHARD, &entry);
+        assert_eq!(shard.owner().credits().count(), usize::from(!is_replaced));
+    }
+}
