@@ -31,7 +31,7 @@ fn each_kind_of_flow_has_its_own_timeout_again() {
         rig.wait(seconds - 0.1);
         assert_eq!(rig.live_flows(), 1, "it ended before {seconds} s");
         rig.wait(0.6);
-        assert_eq!(rig.live_flows(), 0, "it ended long after {seconds} s");
+        assert_eq!(rig.live_flows() + rig.sleepers(), 0, "it ended long after {seconds} s");
     }
 }
 
@@ -65,7 +65,7 @@ fn a_flow_that_an_operator_ends_gets_no_grace() {
     go_without_routers(&mut rig, 1000.0);
     rig.end_flows(|_| true);
     assert!(rig.inbound(&udp(SERVER, external)).is_err());
-    assert_eq!(rig.live_flows(), 0);
+    assert_eq!(rig.live_flows() + rig.sleepers(), 0);
 }
 
 /// It had been idle for nearly its whole timeout. Its server then gives it up, or an operator does.

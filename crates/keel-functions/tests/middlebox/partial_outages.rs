@@ -18,6 +18,13 @@ fn port(port: u16) -> SocketAddrV4 {
     SocketAddrV4::new(*CLIENT.ip(), port)
 }
 
+/// No flow is live, or sleeps, or lets its server in.
+#[track_caller]
+fn expect_end(rig: &mut Rig) {
+    assert_eq!((rig.live_flows(), rig.sleepers()), (0, 0));
+    assert!(rig.records().iter().all(|it| rig.inbound(&udp(SERVER, it.external())).is_err()));
+}
+
 #[test]
 fn a_lost_router_keeps_only_the_flows_that_lie_behind_it() {
     for (side, end, is_kept) in [
@@ -35,7 +42,7 @@ fn a_lost_router_keeps_only_the_flows_that_lie_behind_it() {
         rig.take_over();
         assert_eq!(rig.inbound(&udp(SERVER, external)).is_ok(), is_kept, "{side:?} {end}");
         rig.wait(3.0);
-        assert_eq!(rig.live_flows(), 0);
+        expect_end(&mut rig);
     }
 }
 
@@ -74,13 +81,13 @@ fn so_it_does_with_an_owner_that_started_afterwards() {
         rig.wait(198.0);
         assert_eq!(rig.inbound(&udp(SERVER, external)).is_ok(), is_kept, "{side:?} {end}");
         rig.wait(3.0);
-        assert_eq!(rig.live_flows(), 0);
+        expect_end(&mut rig);
     }
 }
 
 #[test]
 fn a_router_that_keeps_failing_keeps_no_flow_open_for_ever() {
-    for off_s in [100.0, 0.5] {
+    for (off_s, on_s) in [(100.0, 100.5), (0.5, 100.0)] {
         let mut rig = Rig::new("");
         let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
         for _ in 0..3 {
@@ -88,7 +95,7 @@ fn a_router_that_keeps_failing_keeps_no_flow_open_for_ever() {
             rig.pair.set_cuts(&[routes(Side::Inside, "0.0.0.0/0")]);
             rig.wait(off_s);
             rig.pair.set_cuts(&[]);
-            rig.wait(100.5);
+            rig.wait(on_s);
         }
         assert_eq!(rig.live_flows(), 0, "{off_s}");
         assert!(rig.inbound(&udp(SERVER, external)).is_err());
@@ -124,7 +131,7 @@ fn a_packet_that_comes_before_its_router_is_known_to_be_back_earns_a_whole_timeo
     }
     assert_eq!(rig.live_flows(), 1);
     rig.wait(2.0);
-    assert_eq!(rig.live_flows(), 0);
+    expect_end(&mut rig);
 }
 
 #[test]
@@ -140,7 +147,7 @@ fn short_cuts_add_up_unless_their_router_is_back_for_four_times_as_long() {
         }
         assert_eq!(rig.live_flows(), kept, "{on_s}");
         rig.wait(9.0);
-        assert_eq!(rig.live_flows(), 0);
+        expect_end(&mut rig);
     }
 }
 
@@ -193,7 +200,7 @@ fn the_far_end_takes_it_up_too_once_the_partition_is_known() {
 /// A record notes how much is left after such a piece, in the bits that also have the mark of a dormant flow.
 #[test]
 fn a_flow_that_sends_a_piece_again_is_dormant_only_once_it_has_timed_out() {
-    for (format, left) in [15].into_iter().flat_map(|format| [(format, 1000), (format, 1400)]) {
+    for (format, left) in [15, 16].into_iter().flat_map(|format| [(format, 1000), (format, 1400)]) {
         let mut tcp = Connection::established(
             "nat.mapping = 'endpoint-independent'\nnat.filtering = 'address-dependent'",
         );
@@ -316,6 +323,7 @@ fn a_cut_keeps_the_flows_of_a_subscriber_that_is_near_its_quota() {
 #[test]
 fn an_open_port_is_not_kept_on_suspicion_before_the_upgrade_is_finished() {
     let mut rig = Rig::new("nat.mapping = 'endpoint-independent'\nnat.filtering = 'endpoint-independent'");
+    rig.pair.use_format(Format::of_runtime(15));
     let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
     rig.pair.set_cuts(&[Cut::Suspected]);
     rig.wait(301.0);

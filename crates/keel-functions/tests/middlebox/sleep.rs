@@ -81,12 +81,17 @@ impl Scene {
 
 #[test]
 fn a_flow_whose_keepalive_is_lost_in_a_short_fault_sleeps_for_one_timeout_after_it() {
-    for kind in ALL {
+    for (kind, is_failover) in ALL.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
         let mut it = Scene::new(kind, "");
         let [woken, left] = [1, 2].map(|port| it.send(1, port).unwrap());
         it.rig.wait(290.0);
-        it.rig.pair.set_cuts(&[routes(Side::Inside, "10.0.0.0/8")]);
-        it.rig.pair.set_cuts(&[]);
+        if is_failover {
+            it.rig.pair.fail_over();
+            it.rig.wait(0.01);
+        } else {
+            it.rig.pair.set_cuts(&[routes(Side::Inside, "10.0.0.0/8")]);
+            it.rig.pair.set_cuts(&[]);
+        }
         [11.0, 288.0].into_iter().for_each(|seconds| it.rig.wait(seconds));
         assert_eq!((it.rig.sleepers(), it.lets_in(&woken), it.lets_in(&left)), (2, false, false), "{kind:?}");
         assert_eq!(it.send(1, 1), Ok(woken.clone()));

@@ -64,7 +64,12 @@ impl World {
                 self.start(node);
             }
             self.run_for(STEP)?;
-            most = most.max(self.holders_of_ports().iter().filter(|it| !it.is_resting()).count() + RESTING);
+            let (resting, open): (Vec<_>, Vec<_>) =
+                self.holders_of_ports().into_iter().partition(Flow::is_resting);
+            most = most.max(open.len() + RESTING);
+            if resting.len() > 20 + RESTING {
+                return broken(Promise::Recovery, format!("{} ports rest", resting.len()));
+            }
         }
         assert!(crashes >= 8, "the owner has crashed only {crashes} times");
         // Queries alone take 23 ports, and some more while a new owner's clock makes up for the takeover.

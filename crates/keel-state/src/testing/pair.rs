@@ -106,11 +106,20 @@ impl<F: NetworkFunction> Pair<F> {
         self.network.leaps_are_pauses = false;
     }
 
-    /// The backup becomes the owner, and a node with no state becomes its backup and is filled.
+    /// The backup becomes the owner, and a node with no state becomes its backup and is filled. That counts as a planned move, and so as no fault.
     pub fn take_over(&mut self) {
+        self.change_owner(crate::Cause::Move);
+    }
+
+    /// The same as a failover, after which records that are due sleep.
+    pub fn fail_over(&mut self) {
+        self.change_owner(crate::Cause::Takeover);
+    }
+
+    fn change_owner(&mut self, cause: crate::Cause) {
         // The old owner is not listed, so that it forgets its copy as if it had crashed.
         let holders = [1, 2].map(|place| self.holder(place));
-        self.entry = Entry { past: Vec::new(), ..next_entry(&self.entry, &holders) };
+        self.entry = Entry { past: Vec::new(), cause, ..next_entry(&self.entry, &holders) };
         self.publish();
     }
 
