@@ -67,6 +67,11 @@ impl<L: Layout> Middlebox<L> {
         ended: Option<(Slot, Flow<L>)>,
         packet: &[u8],
     ) -> Result<(Flow<L>, Place), DropReason> {
+        let ended = match side == Side::Inside && self.end_outdated_mapping(state, headers.protocol(), inside)
+        {
+            true => ended.and_then(|(_, flow)| mapping::find(state, Side::Inside, &flow)),
+            false => ended,
+        };
         let (spared, mut count) = (ended.map(|(slot, _)| slot), 0);
         for _ in 0..ENDED_FOR_HEADROOM {
             let free = self.free_for_flows(state);
@@ -85,6 +90,31 @@ impl<L: Layout> Middlebox<L> {
                 needs.into_iter().flatten().map(|need| self.give_way(state, need, spared)).find(|&it| it > 0);
             count += ended.ok_or(reason)?;
         }
+    }
+
+    /// Ends the mapping of an `inside` end if only sleepers keep it, and it is of a kind that would not be given today. Returns whether it has.
+    fn end_outdated_mapping(&mut self, state: &mut State<'_, L>, protocol: Protocol, inside: L::End) -> bool {
+        let found = state.derived().has_mappings().then(|| mapping::of(state, protocol, inside)).flatten();
+        let Some(key) = found.map(|(_, it)| it.key_as_sleeper()) else { return false };
+        let may_go = |sleeper| {
+            self.may_end(state, sleeper, None).is_some_and(|it| {
+                self.has_outdated_port(state, it) && state.vitality(self, it) != Vitality::Owed
+            })
+        };
+        if !state.sleepers(key..=key).all(may_go) {
+            return false;
+        }
+        let sleepers = Vec::from_iter(state.sleepers(key..=key).take(MOST_ENDED));
+        self.end_sleepers(state, &sleepers) > 0
+    }
+
+    fn end_sleepers(&mut self, state: &mut State<'_, L>, sleepers: &[(u128, Slot)]) -> usize {
+        for &(_, slot) in sleepers {
+            self.time_out(state, slot);
+            state.end_step();
+        }
+        self.notes.add(Note::SleepersGaveWay, sleepers.len());
+        sleepers.len()
     }
 
     /// What would help a flow that was refused for this `reason`, the least first.
@@ -138,12 +168,7 @@ impl<L: Layout> Middlebox<L> {
             self.searches.0.clear();
         }
         self.searches.0.insert(id, (next, chosen.is_empty().then_some(now)));
-        for &(_, slot) in &chosen {
-            self.time_out(state, slot);
-            state.end_step();
-        }
-        self.notes.add(Note::SleepersGaveWay, chosen.len());
-        chosen.len()
+        self.end_sleepers(state, &chosen)
     }
 
     /// Goes round the sleepers `from` a key on. Returns some that hold one of what is needed, and the key at which it stopped.

@@ -33,10 +33,27 @@ impl<L: Layout> Middlebox<L> {
     #[cold]
     #[inline(never)]
     fn may_wake(&self, state: &State<'_, L>, flow: Flow<L>) -> bool {
+        let least = if self.has_outdated_port(state, &flow) { Vitality::Owed } else { Vitality::Asleep };
         !flow.is_resting()
-            && self.vitality(state, flow) >= Vitality::Asleep
+            && self.vitality(state, flow) >= least
             && !self.plan.forbids(&state.derived().listed(&flow))
             && self.infrastructure.check(flow.inside().address(), flow.remote().address()).is_ok()
+    }
+
+    /// Whether a flow shares a port that it would not be given today: that of a forward which has been removed, or of a mapping of
+    /// another kind, unless flows that are awake keep that anyway.
+    pub(super) fn has_outdated_port(&self, state: &State<'_, L>, flow: &Flow<L>) -> bool {
+        let listed = state.derived().listed(flow);
+        if !flow.shares_port() || listed.is_marked_as_forwarded() {
+            return flow.shares_port() && !self.plan.lists_forward(flow.as_ipv4());
+        }
+        let filtering = self.plan.class_of(flow.subscriber()).translation.map(|it| it.filtering);
+        mapping::peek(state, flow).is_some_and(|it| {
+            it.tally <= state.derived().sleeping().of(it.as_ipv4()) + u64::from(!flow.is_asleep())
+                && self.plan.has_outdated_mapping(
+                    &listed.marked_with_old_filtering(Some(it.filtering()) != filtering),
+                )
+        })
     }
 
     /// Whether a packet wakes a flow that is not live. The subscriber's does, unless it begins another connection. One from outside does

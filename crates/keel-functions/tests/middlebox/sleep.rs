@@ -323,3 +323,39 @@ fn a_sleeper_that_wakes_to_a_shorter_timeout_ends_by_that() {
     tcp.rig.wait(2.0);
     assert_eq!(tcp.state(), "resting");
 }
+
+#[test]
+fn sleepers_keep_no_filtering_that_has_been_made_stricter() {
+    let with =
+        |filtering: &str| format!("nat.mapping = 'endpoint-independent'\nnat.filtering = '{filtering}'");
+    let stranger = "198.19.5.5:9".parse().unwrap();
+    for called in [SERVER, wire::with_port(SERVER, 7)] {
+        let mut rig = Rig::new(&with("endpoint-independent"));
+        [SERVER, wire::with_port(SERVER, 9)]
+            .iter()
+            .for_each(|&to| _ = rig.outbound(&udp(CLIENT, to)).unwrap());
+        rig.pair.set_cuts(&[Cut::Suspected]);
+        rig.wait(301.0);
+        rig.apply(&with("address-and-port-dependent"));
+        let external = rig.outbound(&udp(CLIENT, called)).unwrap();
+        assert_eq!(
+            [called, stranger].map(|it| rig.inbound(&udp(it, external)).is_ok()),
+            [true, false],
+            "{called}"
+        );
+        assert_eq!((rig.live_flows(), rig.sleepers()), (1, 0));
+    }
+}
+
+#[test]
+fn no_sleeper_wakes_on_the_port_of_a_forward_that_has_been_removed() {
+    let forward = "{ protocol = 'udp', external = '198.18.0.1:80', inside = '100.64.0.7:5000' }";
+    let mut rig = Rig::new(&format!("nat.forwards = [{forward}]"));
+    let forwarded = rig.open(CLIENT).unwrap();
+    assert_eq!(forwarded.port(), 80);
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    rig.wait(301.0);
+    rig.apply("");
+    assert_ne!(rig.open(CLIENT).unwrap(), forwarded);
+    assert!(rig.inbound(&udp(SERVER, forwarded)).is_err());
+}
