@@ -140,13 +140,15 @@ impl World {
     fn note_rightful_cuts(&mut self, member: Member) {
         let cuts = &self.running(member).cuts;
         let [is_parted, suspects] = [Cut::Partition, Cut::Suspected].map(|it| cuts.contains(&it));
-        let has_stopped = cuts.iter().any(|it| matches!(it, Cut::Shards(_)));
-        if !is_parted && !suspects && !has_stopped {
+        if cuts.iter().any(|it| matches!(it, Cut::Shards(_))) {
+            self.running(member).troubled_until = self.now;
+        }
+        if !is_parted && !suspects {
             return;
         }
         let absences = self.timeline.silences.absences(self.now, member.node.index(), &self.nodes);
         let (now, process) = (self.now, self.running(member));
-        if suspects && absences.len() >= 2 || has_stopped && !absences.is_empty() {
+        if suspects && absences.len() >= 2 {
             process.troubled_until = now;
         }
         if is_parted && absences.len() >= 2 && absences.contains(&Absence::CutOff) {
