@@ -104,7 +104,7 @@ pub enum Tag {
     },
     /// One that must be dropped.
     Forbidden {
-        /// Why: the number of its [`HostileKind`](crate::workload::HostileKind).
+        /// Why: the number of its [`HostileKind`].
         kind: u8,
         /// If its flow has expired, how long before it was sent.
         expired_ms: u32,

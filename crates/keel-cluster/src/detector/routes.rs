@@ -13,6 +13,8 @@ use crate::paths::{Grade, WITNESSES};
 
 /// How many peers a node asks for a heartbeat at every beat because of their paths.
 const MOST_WATCHED: usize = 4;
+/// With no more bad paths to each node than this, one relay can bear them all.
+const FEW_BAD_PATHS: usize = 8;
 
 /// What a node remembers of its paths to and from one peer.
 #[derive(Clone, Copy, Default)]
@@ -54,12 +56,34 @@ impl Routes<'_> {
     }
 
     /// The relay for each peer that needs one.
+    ///
+    /// After the whole network has lost datagrams, only a node that has started since has sound paths, and it cannot carry
+    /// everybody's traffic. So a path that is no worse than nearly all others to both its ends is used while it carries anything.
     pub fn detours(&self) -> Vec<(NodeId, Member)> {
+        let is_mostly_bad = LazyCell::new(|| self.has_mostly_bad_paths(self.me));
+        let is_as_bad_as_all = |to| {
+            matches!(self.grade(self.me, to), Grade::Down | Grade::Lossy)
+                && *is_mostly_bad
+                && self.has_mostly_bad_paths(to)
+        };
         let detour = |peer: &Peer| Some((peer.member.node, self.route(self.me, peer.member.node).relay?));
-        let mut detours: Vec<_> = self.detector.in_contact().filter_map(detour).collect();
+        let mut detours: Vec<_> = self
+            .detector
+            .in_contact()
+            .filter(|peer| !is_as_bad_as_all(peer.member.node))
+            .filter_map(detour)
+            .collect();
         detours.extend(self.chains().into_iter().map(|chain| (chain.to, chain.first)));
         detours.sort_unstable_by_key(|&(to, _)| to);
         detours
+    }
+
+    /// Whether many paths to a node are not sound, and over three in four.
+    fn has_mostly_bad_paths(&self, to: NodeId) -> bool {
+        let senders = || self.detector.in_contact().map(|peer| peer.member.node).filter(|&from| from != to);
+        let bad =
+            senders().filter(|&from| !matches!(self.grade(from, to), Grade::Sound | Grade::Untested)).count();
+        bad > FEW_BAD_PATHS && 4 * bad > 3 * senders().count()
     }
 
     /// The peers that are out of contact but that hand-offs reach: by one relay, by two, and so on.
