@@ -41,9 +41,9 @@ fn no_two_subscribers_have_a_tunnel_from_one_address_to_one_far_end() {
 
 #[test]
 fn forwards_come_and_go_and_ports_stay_unique_and_logged() {
-    // Few seeds have a port that carries traffic for two subscribers in turn.
+    // One seed in a hundred has a port that carries traffic for two subscribers in turn.
     let [lone, in_blocks, changed_hands] = total(
-        360,
+        1080,
         |features| (features.has_forwards, features.has_tunnels) = (true, true),
         |mixed| {
             let mut counts = [0; 3];
@@ -60,5 +60,5 @@ fn forwards_come_and_go_and_ports_stay_unique_and_logged() {
         },
     );
     println!("{changed_hands} ports changed hands");
-    assert!(lone > 1800 && in_blocks > 1800 && changed_hands > 0, "{lone}, {in_blocks} and {changed_hands}");
+    assert!(lone > 5400 && in_blocks > 5400 && changed_hands > 0, "{lone}, {in_blocks} and {changed_hands}");
 }
