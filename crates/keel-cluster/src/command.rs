@@ -1,6 +1,6 @@
 //! What the control thread tells a node's workers.
 
-use keel_state::{Cut, Engine, Entry, Epoch, Member, NetworkFunction, NodeId, ShardId, Time};
+use keel_state::{BurstFunction, Cut, Engine, Entry, Epoch, Member, NodeId, ShardId, Time};
 
 use crate::{Overdue, Registration, Suspect};
 
@@ -39,7 +39,7 @@ pub enum Command {
 
 impl Command {
     /// Carries out the part that is for a worker's engine. The rest is for its probes of paths.
-    pub fn apply_to<F: NetworkFunction>(self, engine: &mut Engine<F>, now: Time) {
+    pub fn apply_to<F: BurstFunction>(self, engine: &mut Engine<F>, now: Time) {
         match self {
             Self::Adopt(shard, entry) => engine.adopt(now, shard, &entry),
             Self::Stop(shard, epoch) => engine.stop(now, shard, epoch),

@@ -4,7 +4,8 @@
 
 use keel_state::testing::Refused;
 use keel_state::{
-    Classified, Fate, InPlace, Key, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction,
+    BurstFunction, Classified, Fate, InPlace, Key, NetworkFunction, Record, ShardId, ShardTime, Side, Slot,
+    Transaction,
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -99,6 +100,26 @@ impl NetworkFunction for Marking {
         Ok(Classified { index: 0, key: Key(packet.flow.into()), parsed: packet })
     }
 
+    fn process(
+        &mut self,
+        state: &mut Transaction<'_, Flow, ()>,
+        packet: &Packet,
+        found: Option<Slot>,
+        bytes: &mut [u8],
+    ) -> Result<Fate, Refused> {
+        let mut flow = found.map_or(Flow { id: packet.flow, trail: Trail(0) }, |slot| state.get(slot));
+        if let Some(slot) = found.filter(|_| packet.flow == BRIEF) {
+            state.remove(slot);
+        } else if packet.mark != 0 {
+            flow.trail.0 = flow.trail.0 * 10 + packet.mark;
+            state.put(found, &flow).ok_or(Refused::Full)?;
+        }
+        bytes[..size_of::<Packet>()].copy_from_slice(Packet { trail: flow.trail, ..*packet }.as_bytes());
+        Ok(Fate::Leaves(Side::Outside))
+    }
+}
+
+impl BurstFunction for Marking {
     fn headers_len(&self, _: Side, _: &[u8]) -> Option<usize> {
         Some(size_of::<Packet>())
     }
@@ -120,23 +141,5 @@ impl NetworkFunction for Marking {
                 .copy_from_slice(Packet { trail: found.record.trail, ..*packet }.as_bytes());
             Side::Outside
         })
-    }
-
-    fn process(
-        &mut self,
-        state: &mut Transaction<'_, Flow, ()>,
-        packet: &Packet,
-        found: Option<Slot>,
-        bytes: &mut [u8],
-    ) -> Result<Fate, Refused> {
-        let mut flow = found.map_or(Flow { id: packet.flow, trail: Trail(0) }, |slot| state.get(slot));
-        if let Some(slot) = found.filter(|_| packet.flow == BRIEF) {
-            state.remove(slot);
-        } else if packet.mark != 0 {
-            flow.trail.0 = flow.trail.0 * 10 + packet.mark;
-            state.put(found, &flow).ok_or(Refused::Full)?;
-        }
-        bytes[..size_of::<Packet>()].copy_from_slice(Packet { trail: flow.trail, ..*packet }.as_bytes());
-        Ok(Fate::Leaves(Side::Outside))
     }
 }

@@ -2,8 +2,8 @@
 
 use keel_state::testing::Refused;
 use keel_state::{
-    Classified, Fate, HashKey, Key, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Store,
-    Transaction,
+    BurstFunction, Classified, Fate, HashKey, Key, NetworkFunction, Record, ShardId, ShardTime, Side, Slot,
+    Store, Transaction,
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -65,3 +65,5 @@ impl NetworkFunction for Counting {
         Ok(Fate::Leaves(side.opposite()))
     }
 }
+
+impl BurstFunction for Counting {}

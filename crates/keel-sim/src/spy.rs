@@ -7,8 +7,8 @@ use etherparse::Ipv4HeaderSlice;
 use keel_functions::{DropReason, Flow, Layout, Middlebox, Note, Occupancy, Parsed, State};
 use keel_state::testing::table_of;
 use keel_state::{
-    Classified, Exit, Fate, Format, InPlace, NetworkFunction, PacketRef, Record, ShardId, ShardTime, Side,
-    Slot, Timeout,
+    BurstFunction, Classified, Exit, Fate, Format, InPlace, NetworkFunction, PacketRef, Record, ShardId,
+    ShardTime, Side, Slot, Timeout,
 };
 use zerocopy::IntoBytes;
 
@@ -198,56 +198,8 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.steer(side, packet)
     }
 
-    fn reads_payload(&self, packet: &[u8]) -> bool {
-        self.middlebox.reads_payload(packet)
-    }
-
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed, L::Key>, DropReason> {
         self.middlebox.classify(side, packet).map(with_key)
-    }
-
-    fn classify_received(
-        &self,
-        side: Side,
-        packet: &PacketRef<'_>,
-    ) -> Result<Classified<Self::Parsed, L::Key>, DropReason> {
-        self.middlebox.classify_received(side, packet).map(with_key)
-    }
-
-    fn classify_looped(
-        &self,
-        side: Side,
-        packet: &[u8],
-    ) -> Result<Classified<Self::Parsed, L::Key>, DropReason> {
-        self.middlebox.classify_looped(side, packet).map(with_key)
-    }
-
-    fn headers_len(&self, side: Side, packet: &[u8]) -> Option<usize> {
-        self.middlebox.headers_len(side, packet)
-    }
-
-    fn headers_len_received(&self, side: Side, packet: &PacketRef<'_>) -> Option<usize> {
-        self.middlebox.headers_len_received(side, packet)
-    }
-
-    fn classify_headers(
-        &self,
-        side: Side,
-        headers: &[u8],
-    ) -> Result<Classified<Self::Parsed, L::Key>, DropReason> {
-        self.middlebox.classify_headers(side, headers).map(with_key)
-    }
-
-    fn flow_hash(&self, packet: &[u8]) -> u32 {
-        self.middlebox.flow_hash(packet)
-    }
-
-    fn prepare(&self, occupancy: &Occupancy, class: &Classified<Self::Parsed, L::Key>, step: usize) {
-        self.middlebox.prepare(occupancy, &class.parsed, step);
-    }
-
-    fn may_close(&self, class: &Self::Parsed) -> bool {
-        self.middlebox.may_close(&class.parsed)
     }
 
     fn opens_flow(&self, side: Side, packet: &[u8]) -> bool {
@@ -260,51 +212,6 @@ impl<L: Layout> NetworkFunction for Spy<L> {
 
     fn origin_of_new_flow(&self, class: &Self::Parsed) -> Option<Side> {
         self.middlebox.origin_of_new_flow(&class.parsed)
-    }
-
-    fn ordinary_kind(&self, class: &Self::Parsed) -> Option<usize> {
-        self.middlebox.ordinary_kind(&class.parsed)
-    }
-
-    fn process_in_place(
-        &mut self,
-        found: InPlace<'_, Flow<L>>,
-        class: &Self::Parsed,
-        packet: &mut [u8],
-    ) -> Option<Side> {
-        let (InPlace { slot, shard, now, .. }, before) = (&found, first_line(found.record));
-        let (slot, shard, time) = (*slot, *shard, *now);
-        let lent = InPlace { record: &mut *found.record, slot, shard, now: time, kind: found.kind };
-        let inner = contents(packet);
-        let mixed_id = (self.traffic == Traffic::Mixed).then(|| letter::id_of(inner));
-        let headers_len = letter::lacks_payload(inner).then_some(inner.len());
-        let side = self.middlebox.process_in_place(lent, &class.parsed, packet)?;
-        let after = first_line(found.record);
-        self.notebook.borrow_mut().push(match (mixed_id, self.traffic) {
-            (Some(id), _) => {
-                let mark = headers_len.map(|_| letter::mark_of(contents(packet)));
-                let decision =
-                    Decision { id, shard, time, verdict: Ok(()), is_withheld: false, headers_len, mark };
-                Deed::Decided(decision, vec![after])
-            }
-            // The room in the table only matters to a packet that is refused.
-            (_, Traffic::Bulk(_)) => Deed::Processed(Outcome {
-                flow: flow_of(packet),
-                id: id_of(packet),
-                shard,
-                verdict: Ok((slot, after)),
-                vacancies: usize::MAX,
-                backlog: 0,
-                is_kept_from_reserve: false,
-            }),
-            _ => Deed::Ran {
-                shard,
-                packet: Some((id_of(packet), Ok(Fate::Leaves(side)))),
-                before: Some(before),
-                after: Some(after),
-            },
-        });
-        Some(side)
     }
 
     fn process(
@@ -334,20 +241,6 @@ impl<L: Layout> NetworkFunction for Spy<L> {
             after,
         });
         verdict
-    }
-
-    fn fits(&self, packet: &[u8]) -> bool {
-        assert!(self.middlebox.fits(packet), "all the nodes have one MTU");
-        true
-    }
-
-    fn refit(
-        &mut self,
-        side: Side,
-        packet: &[u8],
-        emit: &mut dyn FnMut(Exit, &[u8]),
-    ) -> Result<(), DropReason> {
-        self.middlebox.refit(side, packet, emit)
     }
 
     fn consumed(&self) -> Option<u64> {
@@ -431,5 +324,115 @@ impl<L: Layout> NetworkFunction for Spy<L> {
             before: Some(before),
             after,
         });
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl<L: Layout> BurstFunction for Spy<L> {
+    fn reads_payload(&self, packet: &[u8]) -> bool {
+        self.middlebox.reads_payload(packet)
+    }
+
+    fn classify_received(
+        &self,
+        side: Side,
+        packet: &PacketRef<'_>,
+    ) -> Result<Classified<Self::Parsed, L::Key>, DropReason> {
+        self.middlebox.classify_received(side, packet).map(with_key)
+    }
+
+    fn classify_looped(
+        &self,
+        side: Side,
+        packet: &[u8],
+    ) -> Result<Classified<Self::Parsed, L::Key>, DropReason> {
+        self.middlebox.classify_looped(side, packet).map(with_key)
+    }
+
+    fn headers_len(&self, side: Side, packet: &[u8]) -> Option<usize> {
+        self.middlebox.headers_len(side, packet)
+    }
+
+    fn headers_len_received(&self, side: Side, packet: &PacketRef<'_>) -> Option<usize> {
+        self.middlebox.headers_len_received(side, packet)
+    }
+
+    fn classify_headers(
+        &self,
+        side: Side,
+        headers: &[u8],
+    ) -> Result<Classified<Self::Parsed, L::Key>, DropReason> {
+        self.middlebox.classify_headers(side, headers).map(with_key)
+    }
+
+    fn flow_hash(&self, packet: &[u8]) -> u32 {
+        self.middlebox.flow_hash(packet)
+    }
+
+    fn prepare(&self, occupancy: &Occupancy, class: &Classified<Self::Parsed, L::Key>, step: usize) {
+        self.middlebox.prepare(occupancy, &class.parsed, step);
+    }
+
+    fn may_close(&self, class: &Self::Parsed) -> bool {
+        self.middlebox.may_close(&class.parsed)
+    }
+
+    fn ordinary_kind(&self, class: &Self::Parsed) -> Option<usize> {
+        self.middlebox.ordinary_kind(&class.parsed)
+    }
+
+    fn process_in_place(
+        &mut self,
+        found: InPlace<'_, Flow<L>>,
+        class: &Self::Parsed,
+        packet: &mut [u8],
+    ) -> Option<Side> {
+        let (InPlace { slot, shard, now, .. }, before) = (&found, first_line(found.record));
+        let (slot, shard, time) = (*slot, *shard, *now);
+        let lent = InPlace { record: &mut *found.record, slot, shard, now: time, kind: found.kind };
+        let inner = contents(packet);
+        let mixed_id = (self.traffic == Traffic::Mixed).then(|| letter::id_of(inner));
+        let headers_len = letter::lacks_payload(inner).then_some(inner.len());
+        let side = self.middlebox.process_in_place(lent, &class.parsed, packet)?;
+        let after = first_line(found.record);
+        self.notebook.borrow_mut().push(match (mixed_id, self.traffic) {
+            (Some(id), _) => {
+                let mark = headers_len.map(|_| letter::mark_of(contents(packet)));
+                let decision =
+                    Decision { id, shard, time, verdict: Ok(()), is_withheld: false, headers_len, mark };
+                Deed::Decided(decision, vec![after])
+            }
+            // The room in the table only matters to a packet that is refused.
+            (_, Traffic::Bulk(_)) => Deed::Processed(Outcome {
+                flow: flow_of(packet),
+                id: id_of(packet),
+                shard,
+                verdict: Ok((slot, after)),
+                vacancies: usize::MAX,
+                backlog: 0,
+                is_kept_from_reserve: false,
+            }),
+            _ => Deed::Ran {
+                shard,
+                packet: Some((id_of(packet), Ok(Fate::Leaves(side)))),
+                before: Some(before),
+                after: Some(after),
+            },
+        });
+        Some(side)
+    }
+
+    fn fits(&self, packet: &[u8]) -> bool {
+        assert!(self.middlebox.fits(packet), "all the nodes have one MTU");
+        true
+    }
+
+    fn refit(
+        &mut self,
+        side: Side,
+        packet: &[u8],
+        emit: &mut dyn FnMut(Exit, &[u8]),
+    ) -> Result<(), DropReason> {
+        self.middlebox.refit(side, packet, emit)
     }
 }

@@ -17,7 +17,7 @@ use crate::engine::way_out::WayOut;
 use crate::mix::{Mix, Sample};
 use crate::owner::Verdict;
 use crate::parked::{Stored, Ticket};
-use crate::{Event, Member, NetworkFunction, Output, Settings, ShardId, Tally, Time};
+use crate::{BurstFunction, Event, Member, Output, Settings, ShardId, Tally, Time};
 
 /// Verdicts on headers that went the same way come in order, unless the network reorders them. So a packet is given up once one that
 /// was parked this much later has been answered. Otherwise a flood that the owner drops would take all the room for a whole hold.
@@ -226,7 +226,7 @@ impl Parking {
         now: Time,
         datagram: &mut &[u8],
         tally: &mut Tally<Event>,
-        mut way_out: WayOut<'_, impl NetworkFunction>,
+        mut way_out: WayOut<'_, impl BurstFunction>,
         output: &mut impl Output,
     ) -> Result<(), Malformed> {
         let _stage = Stage::Verdict.enter();
@@ -268,7 +268,7 @@ impl Parking {
         now: Time,
         verdict: Verdict<'_>,
         tally: &mut Tally<Event>,
-        way_out: &mut WayOut<'_, impl NetworkFunction>,
+        way_out: &mut WayOut<'_, impl BurstFunction>,
         output: &mut impl Output,
     ) {
         let shard = verdict.shard;
@@ -288,7 +288,7 @@ impl Parking {
         now: Time,
         verdict: Verdict<'_>,
         tally: &mut Tally<Event>,
-        way_out: &mut WayOut<'_, impl NetworkFunction>,
+        way_out: &mut WayOut<'_, impl BurstFunction>,
         output: &mut impl Output,
     ) {
         let parked = self.queues.get_mut(verdict.shard.index()).and_then(|Queue { earlier, .. }| {
@@ -315,7 +315,7 @@ impl Parking {
         verdict: Verdict<'_>,
         parked: Parked,
         tally: &mut Tally<Event>,
-        way_out: &mut WayOut<'_, impl NetworkFunction>,
+        way_out: &mut WayOut<'_, impl BurstFunction>,
         output: &mut impl Output,
     ) {
         let (headers_len, stale_at) = (parked.headers_len.into(), parked.since + self.hold);

@@ -1,7 +1,7 @@
 //! Measures a worker's load, for the control thread to move shards by.
 
 use keel_cluster::WorkerLoad;
-use keel_state::{Engine, NetworkFunction, Time};
+use keel_state::{BurstFunction, Engine, Time};
 
 /// A window counts as overloaded if one look in so many found that.
 const OVERLOADED_FROM_ONE_IN: u32 = 4;
@@ -18,7 +18,7 @@ impl LoadMeter {
     }
 
     /// Call this several times in each window. It returns the load of one that has ended.
-    pub fn look<F: NetworkFunction>(
+    pub fn look<F: BurstFunction>(
         &mut self,
         now: Time,
         engine: &mut Engine<F>,

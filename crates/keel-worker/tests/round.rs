@@ -65,6 +65,8 @@ impl NetworkFunction for Slow {
     }
 }
 
+impl BurstFunction for Slow {}
+
 #[derive(Default)]
 struct Queues {
     peers: Vec<u8>,

@@ -16,7 +16,8 @@ use keel_node::simple::{Column, Function, State, json};
 use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Headers, Rewrite, Transport, ipv4};
 use keel_state::{
-    Classified, Cut, Exit, Fate, NetworkFunction, ShardId, ShardTime, Side, Slot, Timeout, Vitality,
+    BurstFunction, Classified, Cut, Exit, Fate, NetworkFunction, ShardId, ShardTime, Side, Slot, Timeout,
+    Vitality,
 };
 
 pub use self::connection::{Connection, Load};
@@ -268,6 +269,8 @@ impl NetworkFunction for Balancer {
         Some(ESTABLISHED_IDLE.into())
     }
 }
+
+impl BurstFunction for Balancer {}
 
 fn is_first(segment: Segment) -> bool {
     matches!(segment.kind, Kind::Syn { .. }) && segment.acknowledgement.is_none()

@@ -5,8 +5,8 @@ use std::time::Duration;
 use keel_cluster::{Action, Command};
 use keel_state::testing::Network;
 use keel_state::{
-    Classified, Event, Fate, HashKey, Key, NetworkFunction, Record, Settings, ShardId, ShardTime, Side, Slot,
-    Store, Transaction,
+    BurstFunction, Classified, Event, Fate, HashKey, Key, NetworkFunction, Record, Settings, ShardId,
+    ShardTime, Side, Slot, Store, Transaction,
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -61,6 +61,8 @@ impl NetworkFunction for Forwarding {
         Ok(Fate::Leaves(Side::Outside))
     }
 }
+
+impl BurstFunction for Forwarding {}
 
 impl Cluster {
     /// For each shard, the node whose wire a packet leaves by, if it arrives `at` this one now.

@@ -81,7 +81,7 @@ impl<L: Layout> Middlebox<L> {
                 contents.len(),
                 Path::Other,
             ),
-            None => super::as_unusual::<L>(Side::Inside, false),
+            None => super::classify::as_unusual::<L>(Side::Inside, false),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use keel_packet::{Endpoint, Headers, ip};
-use keel_state::{Exit, Fate, NetworkFunction, ShardTime, Side};
+use keel_state::{BurstFunction, Exit, Fate, NetworkFunction, ShardTime, Side};
 use serde::{Deserialize, Serialize};
 use strum::EnumMessage;
 

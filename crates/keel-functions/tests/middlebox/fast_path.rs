@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Parsed, Plan, State};
 use keel_state::testing::Pair;
-use keel_state::{Classified, Engine, Fate, HashKey, NetworkFunction, Record, ShardId, Side, Slot, Store};
+use keel_state::{
+    BurstFunction, Classified, Engine, Fate, HashKey, NetworkFunction, Record, ShardId, Side, Slot, Store,
+};
 use proptest::prelude::*;
 use zerocopy::{FromZeros, IntoBytes};
 
@@ -48,6 +50,8 @@ impl NetworkFunction for General {
         self.0.expire(state, slot);
     }
 }
+
+impl BurstFunction for General {}
 
 const FLOWS: usize = 4;
 const SHARDS: u16 = 2;
@@ -110,7 +114,7 @@ impl Ends {
     }
 }
 
-fn pair<F: NetworkFunction<Record = Flow, Derived = Occupancy>>(
+fn pair<F: BurstFunction<Record = Flow, Derived = Occupancy>>(
     plan: &Arc<Plan>,
     wrap: fn(Middlebox) -> F,
 ) -> Pair<F> {
@@ -123,7 +127,7 @@ fn pair<F: NetworkFunction<Record = Flow, Derived = Occupancy>>(
 
 /// For each shard, its records and the number of flows that it reports.
 fn state(
-    engine: &Engine<impl NetworkFunction<Record = Flow, Derived = Occupancy>>,
+    engine: &Engine<impl BurstFunction<Record = Flow, Derived = Occupancy>>,
 ) -> Vec<(Vec<(Slot, Flow)>, usize)> {
     let stores = (0..SHARDS).map(|shard| engine.store(ShardId(shard)).unwrap());
     stores

@@ -6,7 +6,7 @@ use keel_functions::{Middlebox, Occupancy, Plan};
 use keel_memory::{Cache, Pool};
 use keel_state::Side::{self, Inside, Outside};
 use keel_state::testing::{Network, first_entry};
-use keel_state::{Event, HashKey, NetworkFunction, Settings, ShardId, Store};
+use keel_state::{BurstFunction, Event, HashKey, Settings, ShardId, Store};
 use proptest::prelude::*;
 
 use crate::fragments::pieces;

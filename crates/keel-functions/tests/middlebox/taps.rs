@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_functions::MOST_TAPS;
-use keel_state::{NetworkFunction, Side, Time};
+use keel_state::{BurstFunction, Side, Time};
 
 use crate::rig::Rig;
 use crate::wire::{self, CLIENT, SERVER};

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use keel_state::testing::{Network, Refused};
 use keel_state::{
-    Classified, Fate, HashKey, Key, NetworkFunction, Record, Settings, ShardId, ShardTime, Side, Slot, Store,
-    Transaction,
+    BurstFunction, Classified, Fate, HashKey, Key, NetworkFunction, Record, Settings, ShardId, ShardTime,
+    Side, Slot, Store, Transaction,
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -72,6 +72,8 @@ impl NetworkFunction for Marker {
         Ok(Fate::Leaves(Side::Outside))
     }
 }
+
+impl BurstFunction for Marker {}
 
 /// Engines that know no map yet.
 pub fn network(shards: u16) -> Network<Marker> {

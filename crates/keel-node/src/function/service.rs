@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use keel_state::{DerivedSize, NetworkFunction, Store, Transaction};
+use keel_state::{BurstFunction, DerivedSize, NetworkFunction, Store, Transaction};
 
 use super::plan::Plan;
 use crate::admin::ShardFill;
@@ -17,7 +17,7 @@ pub type StateOf<'a, S> =
 /// Joins a [`NetworkFunction`], which knows nothing of the runtime, to a worker.
 pub trait Service: 'static {
     /// What handles the packets.
-    type Function: NetworkFunction<Parsed: Send, Drop: Send> + Send;
+    type Function: BurstFunction<Parsed: Send, Drop: Send> + Send;
     /// Its settings.
     type Plan: Plan;
 

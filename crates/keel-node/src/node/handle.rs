@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_cluster::Registration;
-use keel_state::{Engine, Member, NetworkFunction, ShardId, ShardWorkers, Time};
+use keel_state::{BurstFunction, Engine, Member, ShardId, ShardWorkers, Time};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -51,7 +51,7 @@ impl Handle {
     }
 
     /// Has a worker run `work` on its engine, and waits for the result. `None` if its mailbox is full, or it has hung.
-    pub async fn ask_worker<F: NetworkFunction + 'static, T: Send + 'static>(
+    pub async fn ask_worker<F: BurstFunction + 'static, T: Send + 'static>(
         &self,
         worker: usize,
         work: impl FnOnce(&mut Engine<F>, Time) -> T + Send + 'static,
@@ -60,7 +60,7 @@ impl Handle {
     }
 
     /// The same for work that has no result. It blocks while the mailbox is full.
-    pub fn tell_worker<F: NetworkFunction + 'static>(
+    pub fn tell_worker<F: BurstFunction + 'static>(
         &self,
         worker: usize,
         work: impl FnOnce(&mut Engine<F>, Time) + Send + 'static,
@@ -69,7 +69,7 @@ impl Handle {
     }
 
     /// The same, but the work is dropped if the mailbox is full.
-    pub fn try_tell_worker<F: NetworkFunction + 'static>(
+    pub fn try_tell_worker<F: BurstFunction + 'static>(
         &self,
         worker: usize,
         work: impl FnOnce(&mut Engine<F>, Time) + Send + 'static,
@@ -133,7 +133,7 @@ impl Handle {
     }
 }
 
-fn typed<F: NetworkFunction + 'static>(engine: &mut dyn AnyEngine) -> &mut Engine<F> {
+fn typed<F: BurstFunction + 'static>(engine: &mut dyn AnyEngine) -> &mut Engine<F> {
     engine.as_any().downcast_mut().expect("the node runs this function")
 }
 

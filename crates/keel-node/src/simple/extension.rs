@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keel_cluster::Registration;
-use keel_state::{Engine, NetworkFunction, ShardId, Time};
+use keel_state::{BurstFunction, Engine, ShardId, Time};
 use tokio::time::{Instant, sleep};
 
 use super::function::Function;
@@ -46,7 +46,7 @@ async fn tick<F: Function>(node: Handle) {
 }
 
 /// A stalled shard has no turn: what its tick sent would never leave, and the function would blame the far end.
-fn shard_for_turn(engine: &Engine<impl NetworkFunction>, now: Time, turn: usize) -> Option<ShardId> {
+fn shard_for_turn(engine: &Engine<impl BurstFunction>, now: Time, turn: usize) -> Option<ShardId> {
     let served: Vec<_> = engine.liveness(now).filter(|it| it.owns && it.committing).collect();
     Some(served[turn.checked_rem(served.len())?].shard)
 }

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use keel_packet::ip;
 use keel_state::{
-    ClassifiedBy, Exit, Fate, InPlace, NetworkFunction, PacketRef, Record, ShardId, Side, Slot, Timeout,
+    BurstFunction, ClassifiedBy, Exit, Fate, NetworkFunction, Record, ShardId, Side, Slot, Timeout,
 };
 
 use super::function::{Function, State};
@@ -140,31 +140,8 @@ impl<F: Function> NetworkFunction for Guarded<F> {
     }
 
     #[inline]
-    fn process_in_place(
-        &mut self,
-        found: InPlace<'_, F::Record>,
-        parsed: &F::Parsed,
-        packet: &mut [u8],
-    ) -> Option<Side> {
-        if self.is_infrastructure(packet) {
-            None
-        } else {
-            self.function.process_in_place(found, parsed, packet)
-        }
-    }
-
-    #[inline]
     fn take_splice(&mut self) -> Option<keel_state::Splice> {
         self.function.take_splice()
-    }
-
-    fn refit(
-        &mut self,
-        side: Side,
-        packet: &[u8],
-        emit: &mut dyn FnMut(keel_state::Exit, &[u8]),
-    ) -> Result<(), F::Drop> {
-        self.function.refit(side, packet, emit)
     }
 
     /// The guard takes packets too, and counts them together with what it has kept the function from emitting.
@@ -188,20 +165,9 @@ impl<F: Function> NetworkFunction for Guarded<F> {
     pass_on! {
         fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, F::Drop>;
         fn classify(&self, side: Side, packet: &[u8]) -> Result<ClassifiedBy<F>, F::Drop>;
-        fn reads_payload(&self, packet: &[u8]) -> bool;
-        fn classify_received(&self, side: Side, packet: &PacketRef<'_>) -> Result<ClassifiedBy<Self>, F::Drop>;
-        fn headers_len_received(&self, side: Side, packet: &PacketRef<'_>) -> Option<usize>;
-        fn classify_looped(&self, side: Side, packet: &[u8]) -> Result<ClassifiedBy<F>, F::Drop>;
-        fn classify_headers(&self, side: Side, headers: &[u8]) -> Result<ClassifiedBy<F>, F::Drop>;
-        fn headers_len(&self, side: Side, packet: &[u8]) -> Option<usize>;
-        fn fits(&self, packet: &[u8]) -> bool;
-        fn flow_hash(&self, packet: &[u8]) -> u32;
-        fn prepare(&self, derived: &F::Derived, class: &ClassifiedBy<F>, step: usize);
-        fn may_close(&self, parsed: &F::Parsed) -> bool;
         fn opens_flow(&self, side: Side, packet: &[u8]) -> bool;
         fn subscriber_of(&self, side: Side, packet: &[u8]) -> Option<u64>;
         fn origin_of_new_flow(&self, parsed: &F::Parsed) -> Option<Side>;
-        fn ordinary_kind(&self, parsed: &F::Parsed) -> Option<usize>;
         fn idle_timeout(&self, record: &F::Record) -> Option<Timeout>;
         fn longest_idle_timeout(&self) -> Option<Timeout>;
         fn fixed_lifetime(&self, record: &F::Record) -> Option<std::time::Duration>;
@@ -213,3 +179,5 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         fn outlives_expiry(&self, record: &F::Record) -> bool;
     }
 }
+
+impl<F: Function> BurstFunction for Guarded<F> {}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use etherparse::PacketBuilder;
 use keel_state::testing::{Pair, Refused};
-use keel_state::{Classified, Exit, Fate, Key, NetworkFunction, ShardId, Side, Slot, Timeout};
+use keel_state::{BurstFunction, Classified, Exit, Fate, Key, NetworkFunction, ShardId, Side, Slot, Timeout};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
@@ -73,6 +73,8 @@ impl NetworkFunction for Careless {
         Some(self.0.into())
     }
 }
+
+impl BurstFunction for Careless {}
 
 impl Function for Careless {
     const NAME: &str = "careless";

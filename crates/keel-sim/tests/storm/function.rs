@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use keel_state::testing::{Refused, table_of};
 use keel_state::{
-    Classified, Derived, Fate, HashKey, InPlace, Key, NetworkFunction, Record, ShardId, ShardTime, Side,
-    Slot, Store, Stores, Transaction,
+    BurstFunction, Classified, Derived, Fate, HashKey, InPlace, Key, NetworkFunction, Record, ShardId,
+    ShardTime, Side, Slot, Store, Stores, Transaction,
 };
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
@@ -250,28 +250,6 @@ impl NetworkFunction for Stamper {
         Ok(Classified { index: 0, key: Key(whole.flow.into()), parsed })
     }
 
-    fn headers_len(&self, _: Side, _: &[u8]) -> Option<usize> {
-        Some(std::mem::offset_of!(Packet, payload))
-    }
-
-    fn ordinary_kind(&self, &(verb, _): &(Verb, u32)) -> Option<usize> {
-        (verb == Verb::Touch).then_some(0)
-    }
-
-    fn process_in_place(
-        &mut self,
-        found: InPlace<'_, Flow>,
-        parsed: &(Verb, u32),
-        packet: &mut [u8],
-    ) -> Option<Side> {
-        // A new owner's first packet goes where the whole table can be seen.
-        self.tenures[found.shard.index()].owned.filter(|_| self.ordinary_kind(parsed).is_some())?;
-        let old = std::mem::replace(found.record, self.refreshed(*found.record, found.now));
-        self.advance(found.shard, old.hash(found.slot) ^ found.record.hash(found.slot));
-        self.stamp(found.shard, packet);
-        Some(Side::Outside)
-    }
-
     fn process(
         &mut self,
         state: &mut State<'_>,
@@ -307,5 +285,29 @@ impl NetworkFunction for Stamper {
         assert!(early == 0, "a record expired {early} ns early");
         let change = self.remove(state, slot);
         self.advance(state.shard(), change);
+    }
+}
+
+impl BurstFunction for Stamper {
+    fn headers_len(&self, _: Side, _: &[u8]) -> Option<usize> {
+        Some(std::mem::offset_of!(Packet, payload))
+    }
+
+    fn ordinary_kind(&self, &(verb, _): &(Verb, u32)) -> Option<usize> {
+        (verb == Verb::Touch).then_some(0)
+    }
+
+    fn process_in_place(
+        &mut self,
+        found: InPlace<'_, Flow>,
+        parsed: &(Verb, u32),
+        packet: &mut [u8],
+    ) -> Option<Side> {
+        // A new owner's first packet goes where the whole table can be seen.
+        self.tenures[found.shard.index()].owned.filter(|_| self.ordinary_kind(parsed).is_some())?;
+        let old = std::mem::replace(found.record, self.refreshed(*found.record, found.now));
+        self.advance(found.shard, old.hash(found.slot) ^ found.record.hash(found.slot));
+        self.stamp(found.shard, packet);
+        Some(Side::Outside)
     }
 }

@@ -5,9 +5,9 @@
 use strum::VariantArray;
 
 use super::{Engine, Role};
-use crate::{Event, NetworkFunction};
+use crate::{BurstFunction, Event};
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// How many packets have gone to exits, since this node had no routers.
     pub fn sent_to_exits(&self) -> u64 {
         self.detours.sent_to_exits.get()

@@ -11,14 +11,14 @@ use crate::message::Arrival;
 use crate::owner::{Owner, Packet};
 use crate::parked::Ticket;
 use crate::store::Guess;
-use crate::{Classified, ClassifiedBy, Event, KINDS, NetworkFunction, Record, ShardId, Slot, Store, Time};
+use crate::{BurstFunction, Classified, ClassifiedBy, Event, KINDS, Record, ShardId, Slot, Store, Time};
 
 /// Packets whose lookups overlap. A lookup is two cache misses, and one at a time they would be most of a
 /// packet's cost.
 pub(super) const BURST: usize = 64;
 
 /// A packet for a shard that this worker serves, once it has passed the checks that need no state.
-pub(super) struct Staged<'p, 'a, F: NetworkFunction> {
+pub(super) struct Staged<'p, 'a, F: BurstFunction> {
     bytes: &'p mut PacketRef<'a>,
     is_parked: bool,
     shard: ShardId,
@@ -27,7 +27,7 @@ pub(super) struct Staged<'p, 'a, F: NetworkFunction> {
     guess: Guess,
 }
 
-impl<'a, F: NetworkFunction> Staged<'_, 'a, F> {
+impl<'a, F: BurstFunction> Staged<'_, 'a, F> {
     #[inline(always)]
     fn parts<const ANY_PARKED: bool, const ANY_BUFFERS: bool>(
         &mut self,
@@ -44,10 +44,10 @@ impl<'a, F: NetworkFunction> Staged<'_, 'a, F> {
 }
 
 pub(super) type Burst<'p, 'a, F> = ArrayVec<Staged<'p, 'a, F>, BURST>;
-type OwnerFor<F> = Owner<<F as NetworkFunction>::Record, <F as NetworkFunction>::Derived>;
+type OwnerFor<F> = Owner<<F as crate::NetworkFunction>::Record, <F as crate::NetworkFunction>::Derived>;
 type FastPath<F> = for<'p, 'a> fn(&mut F, &mut OwnerFor<F>, Slot, &mut [Staged<'p, 'a, F>]) -> usize;
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// Packets with buffers come in runs, from one ring. Any in a burst that begins without one may be copied.
     #[inline(always)]
     pub(super) fn process_burst<const ANY_PARKED: bool>(
@@ -224,7 +224,7 @@ impl<F: NetworkFunction> Engine<F> {
 }
 
 /// The [`fast_path`] for each kind of packet, which then has the registers to itself.
-const fn fast_paths<F: NetworkFunction, const RUN: bool, const PARKED: bool, const BUFFERS: bool>()
+const fn fast_paths<F: BurstFunction, const RUN: bool, const PARKED: bool, const BUFFERS: bool>()
 -> [FastPath<F>; KINDS] {
     [
         fast_path::<F, 0, RUN, PARKED, BUFFERS>,
@@ -241,7 +241,7 @@ const fn fast_paths<F: NetworkFunction, const RUN: bool, const PARKED: bool, con
 /// Tries the fast path for the first packet, whose guess is `slot`, and if it `IS_RUN` for those of the same flow and kind that follow.
 /// Returns how many took it. A packet that comes alone does not pay for setting up a loop.
 fn fast_path<
-    F: NetworkFunction,
+    F: BurstFunction,
     const KIND: usize,
     const IS_RUN: bool,
     const ANY_PARKED: bool,

@@ -8,7 +8,7 @@ use std::any::Any;
 use std::sync::{Arc, Mutex};
 
 use super::{CommitWatch, Engine, Role};
-use crate::{Entry, Epoch, Event, NetworkFunction, Record, ShardId, Time};
+use crate::{BurstFunction, Entry, Epoch, Event, Record, ShardId, Time};
 
 /// Where one node's workers leave copies for each other.
 #[derive(Clone)]
@@ -54,7 +54,7 @@ impl Depot {
     }
 }
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// Joins this engine to those of the node's other workers, before any has adopted an entry.
     pub fn with_depot(self, depot: Depot) -> Self {
         Self { depot, ..self }

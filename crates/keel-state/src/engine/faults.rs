@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::{Engine, Role, Shard};
 use crate::owner::Owner;
-use crate::{Credit, Cut, Event, FaultKind, NetworkFunction, ShardId, Time};
+use crate::{BurstFunction, Credit, Cut, Event, FaultKind, ShardId, Time};
 
 /// So many credits are remembered.
 const MOST_CREDITS: usize = 4096;
@@ -23,7 +23,7 @@ impl Default for Surroundings {
     }
 }
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// Says whether the routers' packets can get to this node and back, directly or by way of peers. While they cannot, no flow
     /// of its shards expires (rule 9).
     pub fn set_routed(&mut self, is_routed: bool) {

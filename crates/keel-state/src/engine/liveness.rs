@@ -13,7 +13,7 @@ use super::maintenance::IDLE_TURN;
 use super::{Engine, Role, Shard};
 use crate::log::Log;
 use crate::owner::IDLE_BATCH;
-use crate::{NetworkFunction, Seq, ShardId, Time};
+use crate::{BurstFunction, Seq, ShardId, Time};
 
 /// A wait for a commit that is longer than this is a stall, even if `hold` lets packets wait longer.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
@@ -73,7 +73,7 @@ impl CommitWatch {
     }
 }
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// The state of every shard that this worker owns or backs up.
     pub fn liveness(&self, now: Time) -> impl Iterator<Item = Liveness> {
         let limit = self.longest_wait();

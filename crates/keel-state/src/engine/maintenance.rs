@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_stages::Stage;
 
 use super::{Engine, Role};
-use crate::{Event, NetworkFunction, ShardId, Slot, Time};
+use crate::{BurstFunction, Event, ShardId, Slot, Time};
 
 /// Each shard has its turn at expiry this often while the engine is busy.
 const TURN: Duration = Duration::from_millis(3);
@@ -36,7 +36,7 @@ pub(super) struct Maintenance {
     pub has_copied: bool,
 }
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// Expires records, writes digests and advances new copies, if it is time to.
     pub fn tick(&mut self, now: Time) {
         let elapsed = now.since(self.maintenance.done_at);

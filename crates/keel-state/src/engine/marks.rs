@@ -1,7 +1,7 @@
 //! Output commit for what is not a packet: an answer to the operator must not outrun the backups either.
 
 use super::{Engine, Role, Shard};
-use crate::{Epoch, NetworkFunction, Seq, ShardId};
+use crate::{BurstFunction, Epoch, Seq, ShardId};
 
 /// A place in a shard's log.
 #[derive(Clone, Copy, Debug)]
@@ -11,7 +11,7 @@ pub struct Mark {
     batch: Seq,
 }
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// The place after every change so far, if this worker owns the shard. As for a packet, that is a batch which has not been
     /// sent yet (rule 1), so an owner that was replaced before this call never commits it.
     pub fn mark(&mut self, shard: ShardId) -> Option<Mark> {

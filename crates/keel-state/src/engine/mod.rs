@@ -53,8 +53,8 @@ use crate::recovery::Recovery;
 use crate::replica::Replica;
 use crate::round_trip::RoundTrip;
 use crate::{
-    Derived, Epoch, Event, Format, Formats, Member, NetworkFunction, NodeId, Output, Record, Settings,
-    ShardId, ShardTime, Sizing, Store, TableSize, Tally, Time, Transaction, WorkerNumber,
+    BurstFunction, Derived, Epoch, Event, Format, Formats, Member, NodeId, Output, Record, Settings, ShardId,
+    ShardTime, Sizing, Store, TableSize, Tally, Time, Transaction, WorkerNumber,
 };
 
 /// Where an engine gets empty stores. Making and freeing one is slow, so a node has another thread do it.
@@ -140,7 +140,7 @@ struct Shard<R: Record, D> {
 ///
 /// In each round, call [`tick`](Self::tick), then any of the other inputs, then [`flush`](Self::flush). Then
 /// collect the [reports](Self::poll_report), and sleep until input arrives or [`deadline`](Self::deadline).
-pub struct Engine<F: NetworkFunction> {
+pub struct Engine<F: BurstFunction> {
     me: Member,
     settings: Settings,
     function: F,
@@ -168,7 +168,7 @@ pub struct Engine<F: NetworkFunction> {
     drops: Tally<F::Drop>,
 }
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// An engine that knows no map yet.
     pub fn new(
         me: Member,

@@ -1,9 +1,9 @@
 //! Counts each shard's packets, for the node to place shards by.
 
 use super::Engine;
-use crate::{NetworkFunction, ShardId};
+use crate::{BurstFunction, ShardId};
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// About how many packets this worker has processed for each shard, since it was last asked.
     pub fn take_packet_counts(&mut self) -> impl Iterator<Item = (ShardId, u64)> {
         let counts = self.packet_counts.by_shard.iter_mut().map(std::mem::take);

@@ -6,9 +6,9 @@
 use super::{Engine, Role};
 use crate::changes::Changes;
 use crate::queue::PacketQueue;
-use crate::{Event, NetworkFunction, ShardId, Time, Transaction};
+use crate::{BurstFunction, Event, ShardId, Time, Transaction};
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// Runs a transaction for `packet`, leaves the records as they were, and sends nothing. `None` if this worker does
     /// not serve the shard, and an error if the packet would be dropped before the function saw it, or its transaction refused.
     pub fn rehearse<T>(

@@ -11,7 +11,7 @@ use keel_stages::Stage;
 use super::{Engine, Role};
 use crate::rebuild::Rebuild;
 use crate::replica::Table;
-use crate::{Arrangement, Derived, Event, NetworkFunction, Record, Seq, ShardId, Sizing, Slot, Store, Time};
+use crate::{Arrangement, BurstFunction, Derived, Event, Record, Seq, ShardId, Sizing, Slot, Store, Time};
 
 /// How often one of the tables that wait is looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -47,7 +47,7 @@ impl<R: Record, D: Derived<R>> Hash for Resizer<R, D> {
     }
 }
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// For a walk that goes through this worker's table of a shard over several rounds.
     pub fn arrangement(&self, shard: ShardId) -> Option<Arrangement> {
         let store = self.store(shard)?;

@@ -13,7 +13,7 @@ use crate::message::Term;
 use crate::owner::Owner;
 use crate::recovery::Recovery;
 use crate::replica::{Replica, Supplies, Table};
-use crate::{Entry, Epoch, LogPosition, Member, NetworkFunction, Seq, ShardId, Time};
+use crate::{BurstFunction, Entry, Epoch, LogPosition, Member, Seq, ShardId, Time};
 
 /// What a node has of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -80,7 +80,7 @@ impl Report {
     }
 }
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// Adopts an entry that the map's store has committed. One that is not newer than the last is ignored.
     pub fn adopt(&mut self, now: Time, id: ShardId, entry: &Entry) {
         let shard = &self.shards[id.index()];

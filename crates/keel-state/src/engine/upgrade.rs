@@ -1,10 +1,10 @@
 //! A worker's part in a change of the cluster's format (rule 20).
 
 use super::{Engine, Role};
-use crate::{Format, NetworkFunction, Record, ShardId, Time};
+use crate::{BurstFunction, Format, Record, ShardId, Time};
 
-impl<F: NetworkFunction> Engine<F> {
-    /// Says that every node can now read `format`, to [the function](NetworkFunction::use_format) too.
+impl<F: BurstFunction> Engine<F> {
+    /// Says that every node can now read `format`, to [the function](crate::NetworkFunction::use_format) too.
     pub fn use_format(&mut self, format: Format) {
         self.format = format;
         self.function.use_format(format);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Engine, Role};
 use crate::comparison::DIGEST_SLOTS;
-use crate::{Findings, NetworkFunction, Pass, ShardId, Time};
+use crate::{BurstFunction, Findings, Pass, ShardId, Time};
 
 /// Slots a second while an operator waits.
 const HURRIED_RATE: u32 = 500_000;
@@ -29,7 +29,7 @@ impl Verifier {
     }
 }
 
-impl<F: NetworkFunction> Engine<F> {
+impl<F: BurstFunction> Engine<F> {
     /// Has a shard's whole table compared as soon as may be. Every backup's [findings](Self::findings) will cover the
     /// pass, unless the epoch ends first. `None` unless this worker serves the shard and all its backups are complete.
     pub fn verify(&mut self, id: ShardId) -> Option<Pass> {

@@ -1,17 +1,17 @@
 //! The way to the wire for the packets that another node has released: those that were parked here, and those of which this is the exit.
 
-use crate::{Event, Exit, NetworkFunction, Output, Released, Side, Tally};
+use crate::{BurstFunction, Event, Exit, Output, Released, Side, Tally};
 
 /// Packets that are to come in, each from its side, in place of some that could not leave.
 pub(super) type Answers = Vec<(Side, Vec<u8>)>;
 
-pub(crate) struct WayOut<'a, F: NetworkFunction> {
+pub(crate) struct WayOut<'a, F: BurstFunction> {
     pub(super) function: &'a mut F,
     pub(super) drops: &'a mut Tally<F::Drop>,
     pub(super) answers: &'a mut Answers,
 }
 
-impl<F: NetworkFunction> WayOut<'_, F> {
+impl<F: BurstFunction> WayOut<'_, F> {
     #[inline(always)]
     pub fn transmit(&mut self, packet: Released<'_>, events: &mut Tally<Event>, output: &mut impl Output) {
         match self.function.fits(packet.bytes()) {

@@ -9,7 +9,7 @@ use strum::{IntoStaticStr, VariantArray};
 
 pub use self::pair::Pair;
 use crate::{
-    Cause, Channel, Engine, Entry, Epoch, Event, Member, NetworkFunction, NodeId, Output, PacketRef, Reason,
+    BurstFunction, Cause, Channel, Engine, Entry, Epoch, Event, Member, NodeId, Output, PacketRef, Reason,
     Record, Released, Settings, ShardId, Side, Store, Stores, Time, Transaction,
 };
 
@@ -45,7 +45,7 @@ pub struct Datagram {
 }
 
 /// Some engines, a clock, and a network that delivers only when told to.
-pub struct Network<F: NetworkFunction> {
+pub struct Network<F: BurstFunction> {
     /// Engine `n` is [`member`]`(n)`.
     pub engines: Vec<Engine<F>>,
     /// Messages sent and not yet delivered, oldest first.
@@ -126,7 +126,7 @@ impl Output for Port<'_> {
     }
 }
 
-impl<F: NetworkFunction> Network<F> {
+impl<F: BurstFunction> Network<F> {
     /// `nodes` engines that know no map yet.
     pub fn new(
         nodes: usize,

@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use super::{Network, first_entry, next_entry};
 use crate::{
-    Channel, Engine, Entry, Epoch, NetworkFunction, Settings, ShardId, Side, Sizing, Stores, Time,
-    Transaction,
+    BurstFunction, Channel, Engine, Entry, Epoch, Settings, ShardId, Side, Sizing, Stores, Time, Transaction,
 };
 
 /// One owner and one backup of every shard, for tests that care about a network function and not the protocol.
-pub struct Pair<F: NetworkFunction> {
+pub struct Pair<F: BurstFunction> {
     network: Network<F>,
     shards: u16,
     entry: Entry,
@@ -20,7 +19,7 @@ pub struct Pair<F: NetworkFunction> {
     largest_write: usize,
 }
 
-impl<F: NetworkFunction> Pair<F> {
+impl<F: BurstFunction> Pair<F> {
     /// A pair that is ready for packets.
     pub fn new(
         shards: u16,

@@ -61,14 +61,6 @@ pub struct Counting;
 impl NetworkFunction for Counting {
     reads_counting_packets!();
 
-    fn headers_len(&self, _: Side, _: &[u8]) -> Option<usize> {
-        Some(8)
-    }
-
-    fn flow_hash(&self, packet: &[u8]) -> u32 {
-        u32::read_from_prefix(packet).unwrap().0
-    }
-
     fn process(
         &mut self,
         state: &mut Transaction<'_, Count, ()>,
@@ -83,6 +75,16 @@ impl NetworkFunction for Counting {
         }
         packet[4..8].copy_from_slice(packets.as_bytes());
         Ok(Fate::Leaves(side.opposite()))
+    }
+}
+
+impl BurstFunction for Counting {
+    fn headers_len(&self, _: Side, _: &[u8]) -> Option<usize> {
+        Some(8)
+    }
+
+    fn flow_hash(&self, packet: &[u8]) -> u32 {
+        u32::read_from_prefix(packet).unwrap().0
     }
 }
 

@@ -114,6 +114,8 @@ impl NetworkFunction for Reporting {
     }
 }
 
+impl BurstFunction for Reporting {}
+
 #[test]
 fn records_that_are_due_together_wait_for_room_in_the_gate_for_their_reports() {
     let settings = Settings { held_bytes: 600, ..Settings::new(1) };
@@ -202,6 +204,8 @@ impl NetworkFunction for Brief {
         }
     }
 }
+
+impl BurstFunction for Brief {}
 
 /// Each round takes so long, and the table has room for the flows of nearly a second.
 #[test]

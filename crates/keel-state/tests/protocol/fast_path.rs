@@ -57,6 +57,25 @@ impl NetworkFunction for Leasing {
         Ok(Classified { index: 0, key: Key(parsed[0].into()), parsed })
     }
 
+    fn process(
+        &mut self,
+        state: &mut Transaction<'_, Lease, ()>,
+        &[flow, seconds]: &[u32; 2],
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<Fate, Refused> {
+        if let (Some(slot), 0) = (found, seconds) {
+            state.remove(slot);
+            return Ok(Fate::Taken);
+        }
+        let deadline = state.now().after(Duration::from_secs(seconds.into()));
+        state.put(found, &Lease { flow, packets: 1, deadline }).ok_or(Refused::Full)?;
+        packet[4..].copy_from_slice(1u32.as_bytes());
+        Ok(Fate::Leaves(Side::Outside))
+    }
+}
+
+impl BurstFunction for Leasing {
     fn ordinary_kind(&self, _: &[u32; 2]) -> Option<usize> {
         Some(0)
     }
@@ -73,23 +92,6 @@ impl NetworkFunction for Leasing {
             packet[4..].copy_from_slice(found.record.packets.as_bytes());
             Side::Outside
         })
-    }
-
-    fn process(
-        &mut self,
-        state: &mut Transaction<'_, Lease, ()>,
-        &[flow, seconds]: &[u32; 2],
-        found: Option<Slot>,
-        packet: &mut [u8],
-    ) -> Result<Fate, Refused> {
-        if let (Some(slot), 0) = (found, seconds) {
-            state.remove(slot);
-            return Ok(Fate::Taken);
-        }
-        let deadline = state.now().after(Duration::from_secs(seconds.into()));
-        state.put(found, &Lease { flow, packets: 1, deadline }).ok_or(Refused::Full)?;
-        packet[4..].copy_from_slice(1u32.as_bytes());
-        Ok(Fate::Leaves(Side::Outside))
     }
 }
 

@@ -48,6 +48,8 @@ impl NetworkFunction for Patient {
     }
 }
 
+impl BurstFunction for Patient {}
+
 /// One shard on three nodes. Flows 1 and 2 have each had a packet, and most of their timeout has passed.
 struct Shard {
     network: Network<Patient>,

@@ -36,6 +36,8 @@ impl NetworkFunction for Resting {
     }
 }
 
+impl BurstFunction for Resting {}
+
 /// One shard on three nodes, each with a clock of its own.
 struct Shard {
     network: Network<Resting>,

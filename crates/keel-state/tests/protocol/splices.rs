@@ -22,6 +22,23 @@ fn splice_for(flow: u32) -> Splice {
 impl NetworkFunction for Splicing {
     reads_counting_packets!();
 
+    fn process(
+        &mut self,
+        state: &mut Transaction<'_, Count, ()>,
+        parsed: &Self::Parsed,
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<Fate, Refused> {
+        self.0 = Some(splice_for(parsed.1));
+        Counting.process(state, parsed, found, packet)
+    }
+
+    fn take_splice(&mut self) -> Option<Splice> {
+        self.0.take()
+    }
+}
+
+impl BurstFunction for Splicing {
     fn headers_len(&self, side: Side, packet: &[u8]) -> Option<usize> {
         Counting.headers_len(side, packet)
     }
@@ -40,21 +57,6 @@ impl NetworkFunction for Splicing {
         packet[4..8].copy_from_slice(found.record.packets.as_bytes());
         self.0 = Some(splice_for(parsed.1));
         Some(Side::Outside)
-    }
-
-    fn process(
-        &mut self,
-        state: &mut Transaction<'_, Count, ()>,
-        parsed: &Self::Parsed,
-        found: Option<Slot>,
-        packet: &mut [u8],
-    ) -> Result<Fate, Refused> {
-        self.0 = Some(splice_for(parsed.1));
-        Counting.process(state, parsed, found, packet)
-    }
-
-    fn take_splice(&mut self) -> Option<Splice> {
-        self.0.take()
     }
 }
 

@@ -112,6 +112,8 @@ impl NetworkFunction for Leasing {
     }
 }
 
+impl BurstFunction for Leasing {}
+
 struct Cluster(Network<Leasing>);
 
 impl Cluster {

@@ -106,21 +106,6 @@ impl NetworkFunction for Labelling {
         Ok(Classified { index: 0, key: packet.ends.key(), parsed: packet })
     }
 
-    /// Half of the packets take each path.
-    fn ordinary_kind(&self, packet: &Packet) -> Option<usize> {
-        (packet.label + packet.packets).is_multiple_of(2).then_some(0)
-    }
-
-    fn process_in_place(
-        &mut self,
-        found: InPlace<'_, WideFlow>,
-        packet: &Packet,
-        bytes: &mut [u8],
-    ) -> Option<Side> {
-        count(found.record, found.now, packet, bytes);
-        Some(Side::Outside)
-    }
-
     fn process(
         &mut self,
         state: &mut Transaction<'_, WideFlow, ()>,
@@ -134,6 +119,23 @@ impl NetworkFunction for Labelling {
         count(&mut flow, state.now(), packet, bytes);
         state.put(found, &flow).ok_or(Refused::Full)?;
         Ok(Fate::Leaves(Side::Outside))
+    }
+}
+
+impl BurstFunction for Labelling {
+    /// Half of the packets take each path.
+    fn ordinary_kind(&self, packet: &Packet) -> Option<usize> {
+        (packet.label + packet.packets).is_multiple_of(2).then_some(0)
+    }
+
+    fn process_in_place(
+        &mut self,
+        found: InPlace<'_, WideFlow>,
+        packet: &Packet,
+        bytes: &mut [u8],
+    ) -> Option<Side> {
+        count(found.record, found.now, packet, bytes);
+        Some(Side::Outside)
     }
 }
 

@@ -109,6 +109,8 @@ impl NetworkFunction for Meter {
     }
 }
 
+impl BurstFunction for Meter {}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Way {
     Sibling,

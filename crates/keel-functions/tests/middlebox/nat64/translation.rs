@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 
 use keel_functions::DropReason::*;
 use keel_state::Side::{Inside, Outside};
-use keel_state::{NetworkFunction, ShardId};
+use keel_state::{BurstFunction, ShardId};
 use proptest::prelude::*;
 
 use super::v6::{self, CLIENT, at, forwarded, home};

@@ -6,7 +6,7 @@ use std::net::SocketAddrV4;
 use keel_functions::{DropReason, Outcome, Realm, Wide};
 use keel_packet::icmp_error::Complaint;
 use keel_state::Side::{Inside, Outside};
-use keel_state::{NetworkFunction, ShardId};
+use keel_state::{BurstFunction, NetworkFunction, ShardId};
 
 use super::{OPEN, REALMS, after_hops, from, rig, to, with_realms};
 use crate::fragments::pieces;

@@ -101,6 +101,8 @@ impl NetworkFunction for Prolonging {
     }
 }
 
+impl BurstFunction for Prolonging {}
+
 struct World {
     network: Network<Prolonging>,
     entry: Entry,

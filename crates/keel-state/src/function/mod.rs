@@ -1,9 +1,11 @@
 //! What a network function gives the state layer. A function knows nothing of replication: it reads and
 //! writes records through a [`Transaction`], and the packets it forwards are held until those are safe.
 
+mod burst;
+
+pub use self::burst::BurstFunction;
 use crate::{
-    Cut, Derived, Exit, InPlace, Key, PacketRef, Reason, Record, ShardId, ShardTime, Side, Slot, Splice,
-    Store, Timeout, Transaction,
+    Cut, Derived, Key, Reason, Record, ShardId, ShardTime, Side, Slot, Splice, Store, Timeout, Transaction,
 };
 
 /// What becomes of a packet that is not dropped.
@@ -45,60 +47,8 @@ pub trait NetworkFunction {
     /// it should read no more than it must.
     fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, Self::Drop>;
 
-    /// Whether checking a packet will read all of it, which is then prefetched. The packet has not been checked.
-    fn reads_payload(&self, _packet: &[u8]) -> bool {
-        false
-    }
-
     /// Checks a packet that has been steered to this worker, and says how to find its record.
     fn classify(&self, side: Side, packet: &[u8]) -> Result<ClassifiedBy<Self>, Self::Drop>;
-
-    /// The same, for a function that can use [the card's word](PacketRef::is_vouched_for) for a checksum.
-    #[inline(always)]
-    fn classify_received(
-        &self,
-        side: Side,
-        packet: &PacketRef<'_>,
-    ) -> Result<ClassifiedBy<Self>, Self::Drop> {
-        self.classify(side, packet)
-    }
-
-    /// The same for a packet that came by [`Exit::Loop`], which may claim what none from the wire may.
-    fn classify_looped(&self, side: Side, packet: &[u8]) -> Result<ClassifiedBy<Self>, Self::Drop> {
-        self.classify(side, packet)
-    }
-
-    /// For a packet that can be judged and rewritten by its first bytes alone: how many those are. The rest may then stay at the
-    /// node where it arrived. Any check that needs the rest must be made here, and [`steer`](Self::steer) must not read it.
-    fn headers_len(&self, _side: Side, _packet: &[u8]) -> Option<usize> {
-        None
-    }
-
-    /// The same, for a function that can use [the card's word](PacketRef::is_vouched_for) for a checksum.
-    #[inline(always)]
-    fn headers_len_received(&self, side: Side, packet: &PacketRef<'_>) -> Option<usize> {
-        self.headers_len(side, packet)
-    }
-
-    /// The same as [`classify`](Self::classify) for so much of a packet. That is all that `process` will be given.
-    fn classify_headers(&self, side: Side, headers: &[u8]) -> Result<ClassifiedBy<Self>, Self::Drop> {
-        self.classify(side, headers)
-    }
-
-    /// A hash that is the same for packets which must not overtake each other. The packet has not been checked.
-    fn flow_hash(&self, _packet: &[u8]) -> u32 {
-        0
-    }
-
-    /// Says that a packet which has no record is about to be processed, so that it can prefetch what it will read.
-    /// In `step` 1 it may follow what it prefetched in step 0.
-    fn prepare(&self, _derived: &Self::Derived, _class: &ClassifiedBy<Self>, _step: usize) {}
-
-    /// Whether a packet may cut its record's life short, as a TCP FIN does. That touches the timers and the derived
-    /// state, which are then prefetched too.
-    fn may_close(&self, _parsed: &Self::Parsed) -> bool {
-        false
-    }
 
     /// Whether a packet is plainly a flow's first, as a TCP SYN is. It has not been checked. An overloaded worker drops such
     /// packets before it hands them off.
@@ -118,25 +68,6 @@ pub trait NetworkFunction {
         Some(Side::Inside)
     }
 
-    /// For a packet that is worth trying [in place](Self::process_in_place): its kind, which is any number below [`KINDS`](crate::KINDS).
-    /// The fast path is compiled apart for each.
-    fn ordinary_kind(&self, _parsed: &Self::Parsed) -> Option<usize> {
-        None
-    }
-
-    /// The fast path, for a packet that reads and changes nothing but the record that has its key. Rewrites the packet, and
-    /// returns the side that it leaves by. Or else changes neither, and returns `None` to leave it to [`process`](Self::process).
-    ///
-    /// It must do just what `process` would have done, since the engine may use either.
-    fn process_in_place(
-        &mut self,
-        _found: InPlace<'_, Self::Record>,
-        _parsed: &Self::Parsed,
-        _packet: &mut [u8],
-    ) -> Option<Side> {
-        None
-    }
-
     /// Judges and rewrites a packet. `found` is the record that has the key from `classify`, if there is one.
     /// What is done with `state` stands even if the packet is dropped.
     fn process(
@@ -151,23 +82,6 @@ pub trait NetworkFunction {
     #[inline(always)]
     fn take_splice(&mut self) -> Option<Splice> {
         None
-    }
-
-    /// Whether a packet can leave from this node as it is, although its owner is another, which may have a larger MTU.
-    #[inline(always)]
-    fn fits(&self, _packet: &[u8]) -> bool {
-        true
-    }
-
-    /// For one that was to leave by `side`, and does not [fit](Self::fits): emits its pieces, or an answer that is to come in from there.
-    fn refit(
-        &mut self,
-        side: Side,
-        packet: &[u8],
-        emit: &mut dyn FnMut(Exit, &[u8]),
-    ) -> Result<(), Self::Drop> {
-        emit(Exit::Wire(side), packet);
-        Ok(())
     }
 
     /// If it keeps count of them: how many packets it has [taken](Fate::Taken) on purpose with none emitted in their place. The engine

@@ -1,0 +1,146 @@
+//! The middlebox as the state layer sees it.
+
+use std::time::Duration;
+
+use keel_packet::Ordinary;
+use keel_state::{
+    BurstFunction, Classified, Cut, Fate, Format, NetworkFunction, ShardId, ShardTime, Side, Slot, Splice,
+    Store, Timeout,
+};
+
+use super::Middlebox;
+use super::classify::{Parsed, Path};
+use super::tunnels;
+use crate::block_log::{self};
+use crate::reassembly::Reassembly;
+use crate::{DropReason, Flow, Layout, Note, Occupancy, State};
+
+impl<L: Layout> NetworkFunction for Middlebox<L> {
+    type Record = Flow<L>;
+    type Derived = Occupancy;
+    type Parsed = Parsed;
+    type Drop = DropReason;
+
+    #[inline(always)]
+    fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
+        self.shard_of(side, packet)
+    }
+
+    fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed, L::Key>, DropReason> {
+        self.classify_received(side, &packet.into())
+    }
+
+    #[inline]
+    fn opens_flow(&self, side: Side, packet: &[u8]) -> bool {
+        Ordinary::is_first_segment::<L::End>(self.contents(side, packet).1)
+    }
+
+    #[inline]
+    fn subscriber_of(&self, side: Side, packet: &[u8]) -> Option<u64> {
+        self.subscriber_behind(side, packet)
+    }
+
+    /// A fragment, an ICMP error or a hairpinned packet finds its flow later, by itself.
+    #[inline]
+    fn origin_of_new_flow(&self, parsed: &Parsed) -> Option<Side> {
+        (parsed.path != Path::Unusual).then_some(parsed.side)
+    }
+
+    #[inline]
+    fn process(
+        &mut self,
+        state: &mut State<'_, L>,
+        parsed: &Parsed,
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<Fate, DropReason> {
+        match self.taps.is_empty() {
+            true => self.process_untapped(state, parsed, found, packet),
+            false => self.process_tapped(state, parsed, found, packet),
+        }
+    }
+
+    #[inline(always)]
+    fn take_splice(&mut self) -> Option<Splice> {
+        if L::HAS_IPV6 { self.splice.take() } else { None }
+    }
+
+    fn consumed(&self) -> Option<u64> {
+        let waiting = self.reassembly.iter().map(Reassembly::waiting).sum::<usize>() as u64;
+        Some(waiting + self.notes.get(Note::FragmentsJoined) + self.notes.get(Note::DropFragment))
+    }
+
+    fn idle_timeout(&self, record: &Flow<L>) -> Option<Timeout> {
+        record.awaiting_packets().map(|flow| self.plan.idle_timeout(&flow))
+    }
+
+    fn longest_idle_timeout(&self) -> Option<Timeout> {
+        Some(self.plan.longest_idle_timeout())
+    }
+
+    fn fixed_lifetime(&self, record: &Flow<L>) -> Option<Duration> {
+        if record.is_resting() {
+            return Some(self.plan.port_rest());
+        }
+        let is_closed = record.is_flow() && record.awaiting_packets().is_none();
+        is_closed.then(|| Duration::from_millis(self.plan.idle_timeout(record).millis().into()))
+    }
+
+    fn is_hit_by(&self, record: &Flow<L>, cut: &Cut) -> bool {
+        self.crosses(record, cut)
+    }
+
+    fn may_sleep(&self, record: &Flow<L>) -> bool {
+        self.lets_sleep(record)
+    }
+
+    fn rescheduled(&self, record: &Flow<L>, deadline: ShardTime, is_asleep: bool) -> Flow<L> {
+        record.asleep(is_asleep && record.is_flow()).with_deadline(deadline)
+    }
+
+    #[inline]
+    fn is_short_of_room(&self, occupancy: &Occupancy, records: usize) -> bool {
+        let (used, room) = occupancy.flow_usage(&self.plan, records);
+        used > room / 8 * 7
+    }
+
+    fn begin_owning(&mut self, shard: ShardId) {
+        self.identifications.give_up_runs(shard);
+    }
+
+    fn use_format(&mut self, format: Format) {
+        self.format = format;
+    }
+
+    fn outlasts_upgrade(&self, store: &Store<Flow<L>, Occupancy>, record: &Flow<L>, _: Format) -> bool {
+        self.may_outlast_upgrade(store, record)
+    }
+
+    #[inline]
+    fn outlives_expiry(&self, record: &Flow<L>) -> bool {
+        record.holds_port() && !record.is_resting()
+    }
+
+    fn expire(&mut self, state: &mut State<'_, L>, slot: Slot) {
+        self.time_out(state, slot);
+    }
+}
+
+impl<L: Layout> Middlebox<L> {
+    /// Only 0.2.0 can have opened a reflected tunnel, or a flow in a block that is logged for a prefix of another length.
+    #[inline(always)]
+    fn may_outlast_upgrade(&self, store: &Store<Flow<L>, Occupancy>, record: &Flow<L>) -> bool {
+        let nat = self
+            .plan
+            .nat
+            .as_ref()
+            .filter(|_| record.is_flow() && !record.is_resting() && record.is_translated());
+        let Some(nat) = nat else { return true };
+        let is_misnamed = || {
+            let logged = block_log::holder_of(store, nat.block_of(record.as_ipv4().external()));
+            logged.is_some_and(|it| it.id() == record.subscriber() && it != record.subscriber_name())
+        };
+        !(record.is_tunnel() && tunnels::is_reflected(record)
+            || record.subscriber().ipv4().is_none() && is_misnamed())
+    }
+}

@@ -1,0 +1,95 @@
+//! What a function may add to make the packet path fast: prefetching, parking, and the fast path.
+
+use crate::{ClassifiedBy, Exit, InPlace, NetworkFunction, PacketRef, Side};
+
+/// A function as the [`Engine`](crate::Engine) runs it. Every method has a default, with which each packet goes whole to its
+/// owner and through [`process`](NetworkFunction::process).
+pub trait BurstFunction: NetworkFunction {
+    /// Whether checking a packet will read all of it, which is then prefetched. The packet has not been checked.
+    fn reads_payload(&self, _packet: &[u8]) -> bool {
+        false
+    }
+
+    /// [`classify`](NetworkFunction::classify), for a function that can use [the card's word](PacketRef::is_vouched_for) for a checksum.
+    #[inline(always)]
+    fn classify_received(
+        &self,
+        side: Side,
+        packet: &PacketRef<'_>,
+    ) -> Result<ClassifiedBy<Self>, Self::Drop> {
+        self.classify(side, packet)
+    }
+
+    /// The same for a packet that came by [`Exit::Loop`], which may claim what none from the wire may.
+    fn classify_looped(&self, side: Side, packet: &[u8]) -> Result<ClassifiedBy<Self>, Self::Drop> {
+        self.classify(side, packet)
+    }
+
+    /// For a packet that can be judged and rewritten by its first bytes alone: how many those are. The rest may then stay at the
+    /// node where it arrived. Any check that needs the rest must be made here, and [`steer`](NetworkFunction::steer) must not read it.
+    fn headers_len(&self, _side: Side, _packet: &[u8]) -> Option<usize> {
+        None
+    }
+
+    /// The same, for a function that can use [the card's word](PacketRef::is_vouched_for) for a checksum.
+    #[inline(always)]
+    fn headers_len_received(&self, side: Side, packet: &PacketRef<'_>) -> Option<usize> {
+        self.headers_len(side, packet)
+    }
+
+    /// The same as [`classify`](NetworkFunction::classify) for so much of a packet. That is all that `process` will be given.
+    fn classify_headers(&self, side: Side, headers: &[u8]) -> Result<ClassifiedBy<Self>, Self::Drop> {
+        self.classify(side, headers)
+    }
+
+    /// A hash that is the same for packets which must not overtake each other. The packet has not been checked.
+    fn flow_hash(&self, _packet: &[u8]) -> u32 {
+        0
+    }
+
+    /// Says that a packet which has no record is about to be processed, so that it can prefetch what it will read.
+    /// In `step` 1 it may follow what it prefetched in step 0.
+    fn prepare(&self, _derived: &Self::Derived, _class: &ClassifiedBy<Self>, _step: usize) {}
+
+    /// Whether a packet may cut its record's life short, as a TCP FIN does. That touches the timers and the derived
+    /// state, which are then prefetched too.
+    fn may_close(&self, _parsed: &Self::Parsed) -> bool {
+        false
+    }
+
+    /// For a packet that is worth trying [in place](Self::process_in_place): its kind, which is any number below [`KINDS`](crate::KINDS).
+    /// The fast path is compiled apart for each.
+    fn ordinary_kind(&self, _parsed: &Self::Parsed) -> Option<usize> {
+        None
+    }
+
+    /// The fast path, for a packet that reads and changes nothing but the record that has its key. Rewrites the packet, and
+    /// returns the side that it leaves by. Or else changes neither, and returns `None` to leave it to [`process`](NetworkFunction::process).
+    ///
+    /// It must do just what `process` would have done, since the engine may use either.
+    fn process_in_place(
+        &mut self,
+        _found: InPlace<'_, Self::Record>,
+        _parsed: &Self::Parsed,
+        _packet: &mut [u8],
+    ) -> Option<Side> {
+        None
+    }
+
+    /// Whether a packet can leave from this node as it is, although its owner is another, which may have a larger MTU.
+    #[inline(always)]
+    fn fits(&self, _packet: &[u8]) -> bool {
+        true
+    }
+
+    /// For one that was to leave by `side`, and does not [fit](Self::fits): emits its pieces, or an answer that is to come in from there.
+    fn refit(
+        &mut self,
+        side: Side,
+        packet: &[u8],
+        emit: &mut dyn FnMut(Exit, &[u8]),
+    ) -> Result<(), Self::Drop> {
+        emit(Exit::Wire(side), packet);
+        Ok(())
+    }
+}
