@@ -1,6 +1,9 @@
 //! A thread's stage is one byte of its own, which a signal samples. To enter a stage so costs a few instructions, where reading the
 //! clock would cost a third as much as a packet's fast path, and would wait for every load before it.
 
+use std::cell::RefCell;
+use std::mem::ManuallyDrop;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU8, AtomicU64, compiler_fence};
 use std::time::Duration;
@@ -13,8 +16,9 @@ use strum::{EnumCount, VariantArray};
 
 use crate::Stage;
 
-/// A prime number of microseconds, so as not to keep step with rounds of a fixed length.
-const PERIOD: Duration = Duration::from_micros(311);
+/// The time from one sample to the next is drawn from this. A signal delays the round that it strikes, so rounds of a fixed length
+/// would fall into step with any fixed period, and some stages would never be sampled.
+const PAUSE_NS: Range<u64> = 100_000..500_000;
 
 /// A figure for each stage.
 pub type ByStage = [u64; Stage::COUNT];
@@ -36,6 +40,8 @@ thread_local! {
             entries: [const { AtomicU64::new(0) }; Stage::COUNT],
         }
     };
+    /// With nothing to drop, it needs no initialization either.
+    static TIMER: RefCell<ManuallyDrop<Option<Timer>>> = const { RefCell::new(ManuallyDrop::new(None)) };
 }
 
 /// Counts an entry into `stage`, and returns the stage before.
@@ -59,8 +65,12 @@ pub fn switch_to(stage: Stage) {
 }
 
 /// Samples this thread for as long as it exists.
-pub struct Sampler {
-    _timer: Timer,
+pub struct Sampler(());
+
+impl Drop for Sampler {
+    fn drop(&mut self) {
+        TIMER.with_borrow_mut(|timer| **timer = None);
+    }
 }
 
 impl Sampler {
@@ -68,13 +78,13 @@ impl Sampler {
         SAMPLES.with(|it| it.sampled_at_ns.store(now_ns(), Relaxed));
         let action = SigAction::new(SigHandler::Handler(sample), SaFlags::SA_RESTART, SigSet::empty());
         #[expect(unsafe_code, reason = "there is no safe way to handle a signal")]
-        // SAFETY: the handler only reads the clock, and atomics of a thread-local that needs no initialization.
+        // SAFETY: the handler only reads the clock, sets a timer, and uses thread-locals that need no initialization.
         unsafe { sigaction(Signal::SIGPROF, &action) }?;
         let (signal, thread_id) = (Signal::SIGPROF, gettid().as_raw());
         let event = SigEvent::new(SigevNotify::SigevThreadId { signal, thread_id, si_value: 0 });
-        let mut timer = Timer::new(ClockId::CLOCK_MONOTONIC, event)?;
-        timer.set(Expiration::Interval(PERIOD.into()), TimerSetTimeFlags::empty())?;
-        Ok(Self { _timer: timer })
+        let timer = Timer::new(ClockId::CLOCK_MONOTONIC, event)?;
+        TIMER.with_borrow_mut(|kept| set(kept.insert(timer), now_ns()))?;
+        Ok(Self(()))
     }
 
     /// Each stage's nanoseconds since the last call, and how often it was entered.
@@ -90,7 +100,18 @@ extern "C" fn sample(_: i32) {
         let now = now_ns();
         let elapsed = now - it.sampled_at_ns.swap(now, Relaxed);
         it.spent_ns[usize::from(it.stage.load(Relaxed))].fetch_add(elapsed, Relaxed);
+        // If it is in use, or cannot be set, its last pause comes again.
+        TIMER.with(|timer| timer.try_borrow_mut().ok().and_then(|mut it| set(it.as_mut()?, now).ok()));
     });
+}
+
+/// The lowest bits of the time are random enough to draw the pause by.
+fn set(timer: &mut Timer, now_ns: u64) -> nix::Result<()> {
+    let drawn = (now_ns.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % (PAUSE_NS.end - PAUSE_NS.start);
+    timer.set(
+        Expiration::Interval(Duration::from_nanos(PAUSE_NS.start + drawn).into()),
+        TimerSetTimeFlags::empty(),
+    )
 }
 
 fn now_ns() -> u64 {
