@@ -13,6 +13,7 @@ mod map;
 mod members;
 mod node_map;
 mod opinion;
+mod outbox;
 mod paths;
 mod placement;
 mod proposal;
@@ -30,6 +31,7 @@ pub use heartbeat::{BeaconPort, RouterLoss, Traffic};
 pub use map::Map;
 pub use members::{Duty, MAX_WORKERS, Members, Registration};
 pub use opinion::{Health, Opinion, Opinions};
+pub use outbox::{Leadership, Outbox, Write};
 pub use paths::{
     BadPath, Failure, Finding, Grade, Overdue, PathCounts, PathFault, PathReport, Received, Sent, Suspect,
     WITNESSES, worker_pairs,

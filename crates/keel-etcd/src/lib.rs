@@ -1,8 +1,8 @@
 //! The cluster's map and members, kept in etcd.
 //!
 //! A client that is given several endpoints goes on using a dead one, and a dead member is just what a
-//! failover has to expect. So there is one client for each member, and every request goes to all of them. That
-//! is safe because every write is conditional on what it replaces.
+//! failover has to expect. So there is one client for each member, and a request goes to all of them. That
+//! is safe because every write is conditional on what it replaces. Only a node's proposals, which come in bursts, are sent more sparingly.
 //!
 //! Whatever answers at a member's address is not believed blindly. It must belong with the other members,
 //! and its etcd must be the one that an operator [confirmed](Contents::is_confirmed), and not a restored or new one.
@@ -24,6 +24,7 @@ mod leadership;
 mod marks;
 mod membership;
 mod migration;
+mod proposals;
 mod relay;
 mod tls;
 mod writes;

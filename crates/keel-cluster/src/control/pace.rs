@@ -32,6 +32,8 @@ pub(super) struct Pace {
     proposed: Vec<Rewrite>,
     first_at: Time,
     last_at: Time,
+    /// Whether an entry has come since for one of their shards. Those that were asked for along with it may have failed for that.
+    is_overtaken: bool,
     /// How long after `last_at` the whole burst will have been earned back.
     debt: Duration,
     probed_at: Time,
@@ -39,14 +41,21 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new(now: Time) -> Self {
-        Self { proposed: Vec::new(), first_at: now, last_at: now, debt: Duration::ZERO, probed_at: now }
+        Self {
+            proposed: Vec::new(),
+            first_at: now,
+            last_at: now,
+            is_overtaken: false,
+            debt: Duration::ZERO,
+            probed_at: now,
+        }
     }
 
     /// Whether to ask for `rewrites` now. `retry` is the time after which the answer to a failover is overdue.
     pub fn admits(&mut self, now: Time, rewrites: &[Rewrite], retry: Duration) -> bool {
         let is_new = rewrites.iter().any(|rewrite| !self.proposed.contains(rewrite));
         let waited = now.since(self.last_at);
-        if !is_new && waited < self.patience(now, rewrites, retry) {
+        if !is_new && !self.is_overtaken && waited < self.patience(now, rewrites, retry) {
             return false;
         }
         if rewrites.is_empty() {
@@ -59,7 +68,8 @@ impl Pace {
             return false;
         }
         let first_at = if is_new { now } else { self.first_at };
-        *self = Self { proposed: rewrites.to_vec(), first_at, last_at: now, debt, ..*self };
+        *self =
+            Self { proposed: rewrites.to_vec(), first_at, last_at: now, is_overtaken: false, debt, ..*self };
         true
     }
 
@@ -75,6 +85,7 @@ impl Pace {
 
     /// Takes in an entry that is news.
     pub fn note_entry(&mut self, shard: ShardId, entry: &Entry) {
+        self.is_overtaken |= self.proposed.iter().any(|rewrite| rewrite.shard == shard);
         if self.proposed.iter().any(|rewrite| rewrite.shard == shard && rewrite.new == *entry) {
             self.debt = self.debt.saturating_sub(EARNED_BY_REWRITE * SLOW_RETRY);
         }

@@ -45,6 +45,8 @@ pub struct Cluster {
     pub not_watching: Vec<usize>,
     /// While this is set etcd does not answer, and it counts the proposals.
     pub unanswered: Option<usize>,
+    /// While this is set, proposals gather here with their writers, and it is for the test to [make](Self::swap) them.
+    pub proposed: Option<Vec<(usize, Proposal)>>,
     /// Nodes whose copies never become complete.
     pub slow_to_fill: Vec<usize>,
     /// Owners that wait for a kept copy.
@@ -116,6 +118,7 @@ impl Cluster {
             placement_is_slow: false,
             not_watching: Vec::new(),
             unanswered: None,
+            proposed: None,
             slow_to_fill: Vec::new(),
             recovering: Vec::new(),
             stalled: Vec::new(),
@@ -244,6 +247,7 @@ impl Cluster {
                 self.nodes[node].handle_probe_answer(self.now)
             }
             Action::Propose(_) if let Some(count) = &mut self.unanswered => *count += 1,
+            Action::Propose(proposal) if let Some(all) = &mut self.proposed => all.push((node, proposal)),
             Action::Propose(proposal) if self.can_write(node) => self.swap(proposal),
             _ => {}
         }
@@ -277,7 +281,7 @@ impl Cluster {
         self.nodes[node].handle_report(self.now, Report { shard, epoch: entry.epoch, standing });
     }
 
-    fn swap(&mut self, Proposal { rewrites, failovers }: Proposal) {
+    pub fn swap(&mut self, Proposal { rewrites, failovers }: Proposal) {
         // Each entry is written and read back, and each eviction is noted.
         assert!(2 * rewrites.len() + failovers.len() <= 128, "etcd refuses so many operations at once");
         if rewrites.iter().all(|rewrite| self.map[rewrite.shard.index()] == rewrite.old) {

@@ -8,6 +8,7 @@ mod exposure;
 mod failover_count;
 mod forwarding;
 mod load;
+mod lost_zone;
 mod mass_failure;
 mod partition;
 mod policy;

@@ -110,20 +110,15 @@ pub(super) async fn recheck_while_behind(etcd: Etcd, introspection: Introspectio
 /// Writes the control thread's proposals. Returns when that thread has ended, because this run was replaced.
 pub(super) async fn propose(
     etcd: &Etcd,
-    mut proposed: Receiver<Proposal>,
+    proposed: Receiver<Proposal>,
     control_thread: &Sender<Input>,
     seen: &SeenRevision,
 ) {
-    while let Some(proposal) = proposed.recv().await {
-        let (etcd, control_thread, seen) = (etcd.clone(), control_thread.clone(), seen.clone());
-        tokio::spawn(async move {
-            // With no answer there is nothing to do: the proposal is made again until the map says otherwise.
-            if let Ok(entries) = etcd.propose(&proposal).await {
-                seen.raise(&entries);
-                control_thread.send(Input::Etcd(None, Update::Changed(entries)));
-            }
-        });
-    }
+    let deliver = |entries| {
+        seen.raise(&entries);
+        control_thread.send(Input::Etcd(None, Update::Changed(entries)));
+    };
+    etcd.write_proposals(proposed, deliver).await
 }
 
 /// Probes etcd whenever that is `wanted`. One read at a time cannot bury it.
