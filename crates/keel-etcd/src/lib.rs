@@ -35,6 +35,7 @@ pub use client::Etcd;
 pub use compression::{MOST_POLICY_BYTES, MOST_POLICY_TEXT, stored_policy};
 pub use error::Error;
 pub use follow::Update;
+pub use forgotten::{Copied, Forgotten, Roll};
 pub use layout::{Applied, ClusterSpec, Contents, Sources, Unreadable};
 pub use leadership::Peer;
 pub use marks::LAYOUT;

@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use keel_etcd::{Copied, Forgotten};
 
 use super::who::time;
 use crate::admin::Client;
@@ -49,15 +50,18 @@ impl Resend {
     pub fn run(&self, config: &Config) -> Result<()> {
         let [from, until] = self.period().map_err(WrongArgument)?;
         let times = from.as_millisecond().max(0) as u64..=until.as_millisecond().max(0) as u64;
+        let from_ms = *times.start();
         let collector =
             config.log.collector.as_deref().context("the configuration has no `log.collector`")?;
         let rate = self.rate.map(NonZeroU32::get).or(config.log.protocol.is_udp().then_some(UDP_RATE));
         block_on(async {
             let client = Client::find(config).await?;
             client.record_command().await;
-            let nodes = Vec::from_iter(client.members().iter().filter(|node| !node.gone).cloned());
             // Before any disk is read, since copying may end meanwhile.
-            let forgotten = forgotten(config).await.ok();
+            let (nodes, forgotten) = match async { anyhow::Ok(config.etcd().await?.roll().await?) }.await {
+                Ok(roll) => (roll.running, Some(roll.forgotten)),
+                Err(_) => (client.members().iter().filter(|node| !node.gone).cloned().collect(), None),
+            };
             let connection = connect_to_collector(collector, config, DOMAIN)
                 .with_context(|| format!("cannot reach the collector at {collector}"))?;
             let mut resending = Resending::new(&nodes, client.credentials(), times, connection, rate)?;
@@ -73,7 +77,9 @@ impl Resend {
             if wants(Kind::Flows) && is_old && (flows > 0 || client.plan(config).await?.logs_flows()) {
                 say!("Flows are kept for only {hours} hours (`log.keep_flows_hours`).");
             }
-            for remark in judge(resending.unread.into_values().collect(), forgotten.as_deref())? {
+            if let Some(remark) =
+                judge(resending.unread.into_values().collect(), forgotten.as_deref(), from_ms)?
+            {
                 say!("{remark}");
             }
             let omissions = Vec::from_iter(resending.omissions);
@@ -96,36 +102,9 @@ impl Resend {
     }
 }
 
-/// What is known of the second copies of a forgotten node's events.
-#[derive(Clone, Copy, PartialEq)]
-enum Copying {
-    /// No `keel forget` is known to have seen it end.
-    Unseen,
-    Ended,
-    /// It ended only after another node had gone too, which has not been back.
-    EndedLate,
-}
-
-/// The forgotten nodes, by name.
-async fn forgotten(config: &Config) -> Result<Vec<(String, Copying)>> {
-    let etcd = config.etcd().await?;
-    let gone = Vec::from_iter(etcd.read().await?.registrations.into_iter().filter(|node| node.gone));
-    let is_gone = |run: &_| gone.iter().any(|it| it.member == *run);
-    let mut forgotten = Vec::new();
-    for node in &gone {
-        let copying = match etcd.copied_with(node.member).await?.filter(|runs| runs.iter().all(is_gone)) {
-            None => Copying::Unseen,
-            Some(runs) if runs.len() > 1 => Copying::EndedLate,
-            Some(_) => Copying::Ended,
-        };
-        forgotten.push((node.name.clone(), copying));
-    }
-    Ok(forgotten)
-}
-
-/// What to say of the disks that were not read. Fails if an event could have had both its copies on them.
-/// The `forgotten` are not known if etcd did not answer.
-fn judge(mut unread: Vec<String>, forgotten: Option<&[(String, Copying)]>) -> Result<Vec<String>> {
+/// What to say of the disks that were not read. Fails if an event of a period that begins at `from_ms` could have had both its
+/// copies on them. The `forgotten` are not known if etcd did not answer.
+fn judge(mut unread: Vec<String>, forgotten: Option<&[Forgotten]>, from_ms: u64) -> Result<Option<String>> {
     let Some(forgotten) = forgotten else {
         let doubt =
             "etcd does not answer, so it is not known whether a forgotten node had events that no other has";
@@ -134,44 +113,68 @@ fn judge(mut unread: Vec<String>, forgotten: Option<&[(String, Copying)]>) -> Re
             "events may be left out: {doubt}, and these could not be read: {}",
             unread.join("; ")
         );
-        return Ok(vec![format!("Every node was read, but {doubt}.")]);
+        return Ok(Some(format!("Every node was read, but {doubt}.")));
     };
-    let named = |copying| forgotten.iter().filter(move |it| it.1 == copying).map(|it| &*it.0);
-    unread.extend(named(Copying::Unseen).map(|name| {
+    let may_lack =
+        |copied: &Copied| !copied.without.is_empty() && copied.at_ms.is_none_or(|at| from_ms <= at);
+    let late = Vec::from_iter(
+        forgotten.iter().filter(|it| it.copied.as_ref().is_some_and(may_lack)).map(|it| &*it.name),
+    );
+    ensure!(
+        late.is_empty(),
+        "events may be left out, since {} were forgotten together, and may have had both copies of some; run \
+         `keel forget NODE --folder PATH` for each, and then this again",
+        late.join(", ")
+    );
+    unread.extend(forgotten.iter().filter(|it| it.copied.is_none()).map(|Forgotten { name, .. }| {
         format!(
             "{name}: it is forgotten, and etcd does not show that `keel forget {name}` saw its log copied"
         )
     }));
-    let mut remarks = match &unread[..] {
-        [] => Vec::new(),
-        [one] => {
-            vec![format!("One node could not be read ({one}), so its events came from their second disks.")]
-        }
+    match &unread[..] {
+        [] => Ok(None),
+        [one] => Ok(Some(format!(
+            "One node could not be read ({one}), so its events came from their second disks."
+        ))),
         _ => bail!("events may be left out, since these could not be read: {}", unread.join("; ")),
-    };
-    let late = Vec::from_iter(named(Copying::EndedLate)).join(", ");
-    if !late.is_empty() {
-        remarks.push(format!(
-            "{late} were forgotten together. Events that only they had are left out, unless `keel forget --folder` has copied them."
-        ));
     }
-    Ok(remarks)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Copying::{Ended, EndedLate, Unseen};
+    use keel_state::{Member, NodeId};
+
     use super::*;
+
+    const UNSEEN: Option<Copied> = None;
+    const ENDED: Option<Copied> = Some(Copied { without: Vec::new(), at_ms: Some(9) });
+
+    /// Whether there is a remark, or `None` for a failure.
+    fn remarks(down: usize, forgotten: &[Option<Copied>], from_ms: u64) -> Option<bool> {
+        let member = Member { node: NodeId(3), incarnation: 1 };
+        let forgotten =
+            forgotten.iter().cloned().map(|copied| Forgotten { member, name: "n3".to_owned(), copied });
+        let unread = vec!["n4: no answer".to_owned(); down];
+        judge(unread, Some(&Vec::from_iter(forgotten)), from_ms).ok().map(|it| it.is_some())
+    }
 
     #[test]
     fn a_forgotten_node_counts_as_unread_until_its_log_was_seen_copied() {
-        let remarks = |down: usize, forgotten: &[Copying]| {
-            let forgotten = Vec::from_iter(forgotten.iter().map(|&it| ("n3".to_owned(), it)));
-            judge(vec!["n4: no answer".to_owned(); down], Some(&forgotten)).ok().map(|it| it.len())
-        };
-        assert_eq!([remarks(1, &[Unseen]), remarks(0, &[Unseen, Unseen]), remarks(2, &[])], [None; 3]);
-        assert_eq!([remarks(1, &[Ended]), remarks(0, &[Unseen]), remarks(0, &[EndedLate; 2])], [Some(1); 3]);
-        assert_eq!(remarks(0, &[Ended, Ended]), Some(0));
-        assert!(judge(vec!["n4".to_owned()], None).is_err() && judge(Vec::new(), None).unwrap().len() == 1);
+        assert_eq!(
+            [remarks(1, &[UNSEEN], 0), remarks(0, &[UNSEEN, UNSEEN], 0), remarks(2, &[], 0)],
+            [None; 3]
+        );
+        assert_eq!([remarks(1, &[ENDED], 0), remarks(0, &[UNSEEN], 0)], [Some(true); 2]);
+        assert_eq!(remarks(0, &[ENDED, ENDED], 0), Some(false));
+        assert!(
+            judge(vec!["n4".to_owned()], None, 0).is_err() && judge(Vec::new(), None, 0).unwrap().is_some()
+        );
+    }
+
+    #[test]
+    fn nodes_that_were_forgotten_together_fail_any_period_that_they_may_have_logged() {
+        let together = |at_ms| vec![Some(Copied { without: vec!["n4".to_owned()], at_ms }); 2];
+        assert_eq!([remarks(0, &together(Some(9)), 9), remarks(0, &together(None), 10)], [None; 2]);
+        assert_eq!(remarks(0, &together(Some(9)), 10), Some(false));
     }
 }

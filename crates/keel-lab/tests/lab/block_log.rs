@@ -21,6 +21,7 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::support::collector::{BlockRecord, COLLECTOR, Collector};
+use crate::support::etcd_tap::run_tapped;
 use crate::support::nftables::Table;
 use crate::support::packets::{Forger, udp_packet};
 use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
@@ -239,6 +240,63 @@ fn forget_succeeds_after_another_node_only_once_a_command_has_seen_that_copied()
     wait::until("n3 to be seen copied", || lab.keel(&["forget", "n3", "--yes"]))?;
     lab.cluster().stop(4)?;
     wait::until("`keel forget` to succeed", || lab.keel(&["forget", "n4", "--yes"])).map(drop)
+}
+
+#[test]
+fn forget_waits_for_a_node_that_comes_back_at_any_point_of_the_command() -> Result<()> {
+    let lab = TestLab::up(5, &["log.directory=blocks"])?;
+    [3, 4].into_iter().try_for_each(|node| lab.cluster().stop(node))?;
+    expect_forget_to_fail(&lab, "n3", "start n4")?;
+    let config = Config::load(&lab.cluster().config_file(0))?;
+    // As if it had started, and stalled before it copied anything.
+    let register_n4 = || -> Result<bool> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let etcd = config.etcd().await?;
+            let old =
+                etcd.read().await?.registrations.into_iter().find(|it| it.name == "n4").context("no n4")?;
+            let mut new = old.clone();
+            (new.gone, new.member.incarnation) = (false, old.member.incarnation + 1);
+            Ok(etcd.register(Some(&old), &new).await?)
+        })
+    };
+    for point in 0.. {
+        expect_forget_to_fail(&lab, "n4", "only on n4 and n3")?;
+        let (mut passed, mut is_back) = (0, false);
+        let output = run_tapped(&lab, &["forget", "n3", "--yes"], "copied-", || {
+            is_back |= passed == point && register_n4().unwrap();
+            passed += 1;
+        })?;
+        let said = String::from_utf8_lossy(&output.stderr);
+        let is_refused = said.contains("start n4") || said.contains("only on n3 and n4");
+        ensure!(is_refused, "with n4 back before request {point} of {passed}: {} {said}", output.status);
+        if !is_back {
+            ensure!(point > 1, "the command did not pass the pause point");
+            break;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn resend_fails_for_nodes_that_were_forgotten_together_until_a_folder_is_copied() -> Result<()> {
+    let collector = format!("log.collector={COLLECTOR}");
+    let lab = TestLab::up(5, &["log.directory=blocks", &collector])?;
+    let _collector = Collector::start(&lab)?;
+    let began = Timestamp::now().to_string();
+    lab.expect_no_warning()?;
+    [3, 4].into_iter().try_for_each(|node| lab.cluster().stop(node))?;
+    expect_forget_to_fail(&lab, "n3", "start n4")?;
+    expect_forget_to_fail(&lab, "n4", "only on n4 and n3")?;
+    let said = format!("{:?}", lab.keel(&["resend", "--from", &began]));
+    ensure!(said.starts_with("Err") && said.contains("n3, n4 were forgotten together"), "{said}");
+    wait::until("a later period to be sent", || {
+        lab.keel(&["resend", "--from", &Timestamp::now().to_string()])
+    })?;
+    let folder = lab.cluster().site().path("blocks/n3");
+    wait::until("the folder to be copied", || {
+        lab.keel(&["forget", "n3", "--yes", "--folder", &folder.to_string_lossy()])
+    })?;
+    lab.keel(&["resend", "--from", &began]).map(drop)
 }
 
 #[test]

@@ -118,6 +118,11 @@ impl Client {
         Self { key, shards: view.map.len(), members: view.members.clone() }
     }
 
+    /// A way to these nodes of the same cluster.
+    pub fn with_members(&self, members: Vec<Registration>) -> Self {
+        Self { key: self.key.clone(), shards: self.shards, members }
+    }
+
     /// The number of shards, and the running nodes.
     async fn find_nearby(config: &Config) -> Result<(usize, Vec<Registration>)> {
         let from_etcd = async {

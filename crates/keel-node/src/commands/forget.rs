@@ -1,6 +1,6 @@
 //! `keel forget`: the operator's word that a node will not be back (rule 11).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use crate::admin::{Client, Copies, Evidence, Outlook, Summary, has_ended};
 use crate::config::Config;
 use crate::function::{FunctionStatus, Plan};
 use crate::output::say;
-use crate::process::block_on;
+use crate::process::{block_on, calendar_ms};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A node that does not answer at so many looks in a row is not waited for.
@@ -116,6 +116,8 @@ impl Forget {
                 let salvage = plan.salvage_files(Client::find(config).await?, folder.clone());
                 let folder = folder.display();
                 let rescued = salvage.await.with_context(|| format!("{folder} is not safe to take away"))?;
+                // Whatever it shared with another forgotten node is safe now.
+                etcd.note_copied(&[node.member], calendar_ms()).await?;
                 if rescued > 0 {
                     say!("{rescued} lines of the log were only in {folder}, and have been copied.");
                 }
@@ -126,12 +128,12 @@ impl Forget {
                     "{name} may have the last copy of some of the log; start it again until `keel forget` succeeds for \
                      the node that was forgotten before, or keep its folder as an archive"
                 );
-                let also_gone = self.see_copied(&etcd, &client, node.member).await?;
+                let also_gone = self.see_copied(&etcd, &client, node.member).await?.join(", ");
                 ensure!(
                     also_gone.is_empty(),
                     "the other nodes have copied all that they have of the log, but it is not known whether some of it \
-                     was only on {name} and {also_gone}; keep their folders as an archive, or start all but one \
-                     of them again and run `keel forget` for that one"
+                     was only on {name} and {also_gone}; keep their folders as an archive, or give each to \
+                     `keel forget NODE --folder PATH`, or start all but one of them again and run `keel forget` for that one"
                 );
                 // The nodes compare only what they have, so they cannot miss what none of them has.
                 plan.check_files(Client::find(config).await?, name.clone()).await.with_context(|| {
@@ -161,22 +163,23 @@ impl Forget {
 
     /// Waits until the files of every forgotten node have been copied. Returns the names of those that went together with this
     /// `run`, in that no command had seen the one copied when the next was forgotten, and that have not been back since.
-    async fn see_copied(&self, etcd: &Etcd, client: &Client, run: Member) -> Result<String> {
-        let mut awaited = None;
-        let runs = loop {
-            let uncopied = uncopied(etcd).await?;
-            // Another may have been forgotten during the wait.
-            if awaited.as_ref() == Some(&uncopied) {
+    async fn see_copied(&self, etcd: &Etcd, client: &Client, run: Member) -> Result<Vec<String>> {
+        let mut roll = etcd.roll().await?;
+        let uncopied = loop {
+            let uncopied = Vec::from_iter(roll.uncopied().map(|it| it.member));
+            // A node that has come back since this command began is the likeliest to have something to copy.
+            self.wait_for_files(&client.with_members(roll.running.clone()), &uncopied).await?;
+            let awaited = std::mem::replace(&mut roll, etcd.roll().await?);
+            if awaited.is_like(&roll) {
                 break uncopied;
             }
-            self.wait_for_files(client, &uncopied).await?;
-            awaited = Some(uncopied);
         };
-        etcd.note_copied(&runs).await?;
-        let together =
-            etcd.copied_with(run).await?.with_context(|| format!("{} has started again", self.node))?;
-        let nodes = etcd.read().await?.registrations;
-        Ok(names(nodes.iter().filter(|it| it.member != run && together.contains(&it.member))))
+        etcd.note_copied(&uncopied, calendar_ms()).await?;
+        let own = roll.forgotten.iter().find(|it| it.member == run);
+        Ok(match &own.with_context(|| format!("{} has started again", self.node))?.copied {
+            Some(copied) => copied.without.clone(),
+            None => roll.uncopied().filter(|it| it.member != run).map(|it| it.name.clone()).collect(),
+        })
     }
 
     /// Whether all other nodes have heard that these runs are `forgotten`, and have copied their files. The `answers` must be older than
@@ -242,26 +245,8 @@ impl Forget {
     }
 }
 
-/// The forgotten runs whose files no command has seen copied. If a node that went together with one has been back since, it had
-/// more to copy, and that has to be seen too.
-async fn uncopied(etcd: &Etcd) -> Result<Vec<Member>> {
-    let nodes = etcd.read().await?.registrations;
-    let gone = Vec::from_iter(nodes.iter().filter(|node| node.gone).map(|node| node.member));
-    let mut runs = Vec::new();
-    for &run in &gone {
-        if etcd.copied_with(run).await?.is_none_or(|together| together.iter().any(|it| !gone.contains(it))) {
-            runs.push(run);
-        }
-    }
-    Ok(runs)
-}
-
 fn has_heard(answer: &Evidence, forgotten: Member) -> bool {
     answer.view.members.iter().all(|node| node.member != forgotten || node.gone)
-}
-
-fn names<'a>(nodes: impl Iterator<Item = &'a Registration>) -> String {
-    Vec::from_iter(BTreeSet::from_iter(nodes.map(|node| &*node.name))).join(", ")
 }
 
 fn warns_of(summary: &Summary, trouble: &str) -> bool {

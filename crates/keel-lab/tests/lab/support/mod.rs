@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod collector;
+pub mod etcd_tap;
 pub mod intruder;
 mod kind;
 pub mod machine;
