@@ -50,6 +50,9 @@ pub trait Layout:
     /// That is no part of its keys either.
     fn set_nat64_prefix(&mut self, prefix: Prefix);
 
+    /// Whether the first line is all there is to it.
+    fn is_ipv4(&self) -> bool;
+
     /// Whether its inside end is in a [`Realm`](crate::Realm).
     fn is_in_realm(&self) -> bool;
 
@@ -199,6 +202,11 @@ impl Layout for Narrow {
     fn set_nat64_prefix(&mut self, _: Prefix) {}
 
     #[inline(always)]
+    fn is_ipv4(&self) -> bool {
+        true
+    }
+
+    #[inline(always)]
     fn is_in_realm(&self) -> bool {
         false
     }
@@ -292,6 +300,11 @@ impl Layout for Wide {
     #[inline(always)]
     fn set_nat64_prefix(&mut self, prefix: Prefix) {
         (self.tail.remote, self.tail.nat64_length) = (upper_part(prefix.network()), prefix.length());
+    }
+
+    #[inline(always)]
+    fn is_ipv4(&self) -> bool {
+        self.tail.family == IPV4
     }
 
     #[inline(always)]

@@ -7,8 +7,8 @@ use etherparse::Ipv4HeaderSlice;
 use keel_functions::{DropReason, Flow, Layout, Middlebox, Note, Occupancy, Parsed, State};
 use keel_state::testing::table_of;
 use keel_state::{
-    BurstFunction, Classified, Exit, Fate, Format, InPlace, NetworkFunction, PacketRef, Record, ShardId,
-    ShardTime, Side, Slot, Timeout,
+    Added, BurstFunction, Classified, Exit, Fate, Format, InPlace, NetworkFunction, PacketRef, Plain, Record,
+    ShardId, ShardTime, Side, Slot, Timeout,
 };
 use zerocopy::IntoBytes;
 
@@ -179,6 +179,51 @@ impl<L: Layout> Spy<L> {
 
 fn with_key<K: Copy>(class: Classified<Parsed, K>) -> Classified<Classified<Parsed, K>, K> {
     Classified { index: class.index, key: class.key, parsed: class }
+}
+
+impl<L: Layout> Spy<L> {
+    /// Of a packet that has not been rewritten yet: its id in mixed traffic, and its length if it lacks its payload.
+    fn arrival_of(&self, packet: &[u8]) -> (Option<PacketId>, Option<usize>) {
+        let inner = contents(packet);
+        let mixed_id = (self.traffic == Traffic::Mixed).then(|| letter::id_of(inner));
+        (mixed_id, letter::lacks_payload(inner).then_some(inner.len()))
+    }
+
+    /// Notes a packet that has taken a fast path, and has made `after` of the record that it `found`.
+    fn note_in_place(
+        &self,
+        Plain { record, slot, shard, now: time, .. }: Plain<'_, Flow<L>>,
+        (mixed_id, headers_len): (Option<PacketId>, Option<usize>),
+        side: Side,
+        after: &Flow<L>,
+        packet: &[u8],
+    ) {
+        let (before, after) = (first_line(record), first_line(after));
+        self.notebook.borrow_mut().push(match (mixed_id, self.traffic) {
+            (Some(id), _) => {
+                let mark = headers_len.map(|_| letter::mark_of(contents(packet)));
+                let decision =
+                    Decision { id, shard, time, verdict: Ok(()), is_withheld: false, headers_len, mark };
+                Deed::Decided(decision, vec![after])
+            }
+            // The room in the table only matters to a packet that is refused.
+            (_, Traffic::Bulk(_)) => Deed::Processed(Outcome {
+                flow: flow_of(packet),
+                id: id_of(packet),
+                shard,
+                verdict: Ok((slot, after)),
+                vacancies: usize::MAX,
+                backlog: 0,
+                is_kept_from_reserve: false,
+            }),
+            _ => Deed::Ran {
+                shard,
+                packet: Some((id_of(packet), Ok(Fate::Leaves(side)))),
+                before: Some(before),
+                after: Some(after),
+            },
+        });
+    }
 }
 
 // A method that is left to its default would go unsimulated.
@@ -381,44 +426,34 @@ impl<L: Layout> BurstFunction for Spy<L> {
         self.middlebox.ordinary_kind(&class.parsed)
     }
 
+    fn process_plain(
+        &self,
+        found: Plain<'_, Flow<L>>,
+        class: &Self::Parsed,
+        packet: &mut [u8],
+    ) -> Option<(Side, Added)> {
+        let arrival = self.arrival_of(packet);
+        let (side, added) = self.middlebox.process_plain(found, &class.parsed, packet)?;
+        let mut after = *found.record;
+        added.apply_to(&mut after);
+        self.note_in_place(found, arrival, side, &after, packet);
+        Some((side, added))
+    }
+
     fn process_in_place(
         &mut self,
         found: InPlace<'_, Flow<L>>,
         class: &Self::Parsed,
         packet: &mut [u8],
     ) -> Option<Side> {
-        let (InPlace { slot, shard, now, .. }, before) = (&found, first_line(found.record));
-        let (slot, shard, time) = (*slot, *shard, *now);
-        let lent = InPlace { record: &mut *found.record, slot, shard, now: time, kind: found.kind };
-        let inner = contents(packet);
-        let mixed_id = (self.traffic == Traffic::Mixed).then(|| letter::id_of(inner));
-        let headers_len = letter::lacks_payload(inner).then_some(inner.len());
-        let side = self.middlebox.process_in_place(lent, &class.parsed, packet)?;
-        let after = first_line(found.record);
-        self.notebook.borrow_mut().push(match (mixed_id, self.traffic) {
-            (Some(id), _) => {
-                let mark = headers_len.map(|_| letter::mark_of(contents(packet)));
-                let decision =
-                    Decision { id, shard, time, verdict: Ok(()), is_withheld: false, headers_len, mark };
-                Deed::Decided(decision, vec![after])
-            }
-            // The room in the table only matters to a packet that is refused.
-            (_, Traffic::Bulk(_)) => Deed::Processed(Outcome {
-                flow: flow_of(packet),
-                id: id_of(packet),
-                shard,
-                verdict: Ok((slot, after)),
-                vacancies: usize::MAX,
-                backlog: 0,
-                is_kept_from_reserve: false,
-            }),
-            _ => Deed::Ran {
-                shard,
-                packet: Some((id_of(packet), Ok(Fate::Leaves(side)))),
-                before: Some(before),
-                after: Some(after),
-            },
-        });
+        let (InPlace { record, slot, shard, now, kind }, arrival) = (found, self.arrival_of(packet));
+        let before = Plain { record: &{ *record }, slot, shard, now, kind };
+        let side = self.middlebox.process_in_place(
+            InPlace { record, slot, shard, now, kind },
+            &class.parsed,
+            packet,
+        )?;
+        self.note_in_place(before, arrival, side, record, packet);
         Some(side)
     }
 

@@ -11,7 +11,7 @@ use wide::{bytemuck::cast, u8x16, u32x8};
 
 use crate::decode::Malformed;
 use crate::delta::{RECORD_BYTES, halves, with_halves};
-use crate::{KINDS, Record};
+use crate::{Added, KINDS, Record};
 
 /// Short deltas are written and read as if they had this length, which is the most that they can have.
 pub(crate) const ROOM: usize = 16;
@@ -97,6 +97,21 @@ impl<'a> ShortDelta<'a> {
         }
         let pack = |at: usize| cast::<_, [u8x16; 4]>(added)[at].shuffle(cast(shape.pack[at]));
         Some((cast(pack(0) | pack(1) | pack(2) | pack(3)), Tables::<R>::length(kind)))
+    }
+
+    /// The same for a change that was stated.
+    #[inline(always)]
+    pub fn stated<R: Record>(Added(mut words): Added, kind: usize) -> Option<([u8; ROOM], usize)> {
+        let (offsets, mut packed) = (R::USUAL_CHANGES[kind], [0u64; 2]);
+        for at in 0..ROOM / 2 {
+            if let Some(&offset) = offsets.get(at) {
+                let (word, shift) = (&mut words[offset / 4], 8 * (offset % 4));
+                packed[at / 4] |= u64::from((*word >> shift) as u16) << (16 * (at % 4));
+                *word &= !(0xffff << shift);
+            }
+        }
+        let others = words.into_iter().fold(0, |others, word| others | word);
+        (!offsets.is_empty() && others == 0).then(|| (cast(packed), 2 * offsets.len()))
     }
 
     /// Takes one off the front of `bytes`. Its `kind` is less than [`NAMEABLE`].

@@ -1,7 +1,7 @@
 //! The middlebox as the engine's bursts see it.
 
 use keel_packet::Ordinary;
-use keel_state::{BurstFunction, Classified, Exit, InPlace, PacketRef, Side};
+use keel_state::{Added, BurstFunction, Classified, Exit, InPlace, PacketRef, Plain, Side};
 
 use super::Middlebox;
 use super::classify::{Parsed, Path, as_unusual};
@@ -89,6 +89,16 @@ impl<L: Layout> BurstFunction for Middlebox<L> {
     fn ordinary_kind(&self, parsed: &Parsed) -> Option<usize> {
         let Path::Ordinary(kind) = parsed.path else { return None };
         Some(kinds::number_of(kind, parsed.side))
+    }
+
+    #[inline(always)]
+    fn process_plain(
+        &self,
+        found: Plain<'_, Flow<L>>,
+        _: &Parsed,
+        packet: &mut [u8],
+    ) -> Option<(Side, Added)> {
+        self.execute_plain(found, packet)
     }
 
     #[inline(always)]

@@ -4,11 +4,11 @@
 use keel_packet::fragment::{self, Fragment};
 use keel_packet::icmp_error::Quote;
 use keel_packet::{Headers, Ordinary, Protocol, ip, ipv4, softwire};
-use keel_state::{Classified, Exit, Fate, ShardId, ShardTime, Side, Slot, Splice};
+use keel_state::{Classified, Exit, Fate, ShardId, Side, Slot, Splice};
 use rand::Rng;
 
 use super::{Middlebox, Parsed, Path};
-use crate::plan::{Envelope, IdleTimeouts};
+use crate::plan::Envelope;
 use crate::{DropReason, Flow, Layout, Note, Realm, State, mapping};
 
 impl Envelope {
@@ -95,19 +95,14 @@ impl<L: Layout> Middlebox<L> {
         Some(len + kind.headers_len::<L::End>(&packet[len..]))
     }
 
-    /// The fast path.
-    #[inline(never)]
-    pub(super) fn forward_enveloped_in_place(
-        &self,
-        kind: Ordinary,
-        flow: &mut Flow<L>,
-        timeouts: &IdleTimeouts,
-        now: ShardTime,
-        packet: &mut [u8],
-    ) -> Option<Side> {
-        let envelope = self.plan.envelope(packet).ok()?;
-        self.forward_ordinary((kind, Side::Inside), flow, timeouts, now, &mut packet[envelope.len..])
-            .then(|| self.take_off(envelope, packet))
+    /// The envelope that a packet of `flow` from `side` comes in, if any. `None` if that is not sound.
+    #[inline(always)]
+    pub(super) fn envelope_of(&self, side: Side, flow: &Flow<L>, packet: &[u8]) -> Option<Option<Envelope>> {
+        if side == Side::Inside && flow.realm().is_some() {
+            self.plan.envelope(packet).ok().map(Some)
+        } else {
+            Some(None)
+        }
     }
 
     /// The other paths.
@@ -148,7 +143,7 @@ impl<L: Layout> Middlebox<L> {
 
     /// Has a packet that has passed leave without its envelope, and returns the side.
     #[inline(always)]
-    fn take_off(&self, envelope: Envelope, packet: &mut [u8]) -> Side {
+    pub(super) fn take_off(&self, envelope: Envelope, packet: &mut [u8]) -> Side {
         let (outer, inner) = packet.split_at_mut(envelope.len);
         softwire::carry_traffic_class(outer, inner);
         self.splice.set(Some(Splice::new(envelope.len as u16, [])));

@@ -1,67 +1,125 @@
-//! The way that nearly all packets take: they change their own record where it lies, and nothing else.
-
-use std::hint::select_unpredictable;
+//! The way that nearly all packets take: they change their own record, and nothing else.
+//!
+//! Data and acknowledgements of a [plain](Flow::is_plain) flow only read the record, and state what they add to it. A handshake, a close,
+//! a segment out of order and a flow that the outside opened change it where it lies.
 
 use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Headers, Ordinary, Protocol, Rewrite, Transport, ipv4, ipv6};
-use keel_state::{InPlace, ShardTime, Side};
+use keel_state::{Added, InPlace, Plain, ShardTime, Side};
 
-use super::Middlebox;
-use super::nat64;
+use super::{Middlebox, nat64};
 use crate::identification::Reserved;
-use crate::kinds;
-use crate::nat::{self};
 use crate::plan::IdleTimeouts;
 use crate::silence::Silence;
-use crate::{Flow, Layout, Realm, former};
+use crate::{Flow, Layout, Realm, former, kinds, nat};
 
 impl<L: Layout> Middlebox<L> {
+    /// For data or an acknowledgement that comes in order on a plain flow. For any other packet it changes nothing, and returns `None`.
+    #[inline(always)]
+    pub(super) fn execute_plain(
+        &self,
+        found: Plain<'_, Flow<L>>,
+        packet: &mut [u8],
+    ) -> Option<(Side, Added)> {
+        let (Plain { record: flow, now, .. }, (kind, side)) = (found, kinds::ALL[found.kind]);
+        let protocol = match kind {
+            Ordinary::Segment => Protocol::Tcp,
+            Ordinary::Datagram => Protocol::Udp,
+            Ordinary::Opening | Ordinary::Closing => return None,
+        };
+        if !flow.is_plain(protocol) || found.is_overdue() || self.has_tap_on(flow) {
+            return None;
+        }
+        let timeouts = self.plan.timeouts_of(flow);
+        let added = if flow.is_ipv4() {
+            self.forward_plain((kind, side), flow.as_ipv4(), timeouts, now, packet)?
+        } else {
+            let envelope = self.envelope_of(side, flow, packet)?;
+            let contents = &mut packet[envelope.map_or(0, |it| it.len)..];
+            let added = self.forward_plain((kind, side), flow, timeouts, now, contents)?;
+            envelope.map(|it| self.take_off(it, packet));
+            added
+        };
+        Some((side.opposite(), added))
+    }
+
+    /// It is compiled for the layout `K` that the flow needs, so that IPv4 costs no more in a cluster that has IPv6.
+    #[inline(always)]
+    fn forward_plain<K: Layout>(
+        &self,
+        (kind, side): (Ordinary, Side),
+        flow: &Flow<K>,
+        timeouts: &IdleTimeouts,
+        now: ShardTime,
+        packet: &mut [u8],
+    ) -> Option<Added> {
+        let headers @ Headers { transport, len, .. } = &kind.headers(packet);
+        // In NAT44 few packets need an identification, and to allow for them would cost all the others registers.
+        let reserved = match K::HAS_IPV6 {
+            true => self.prepare_rewrite(flow, now, side, headers, packet)?,
+            false => self.scope_in_place(flow, side, headers, packet).is_none().then_some(None)?,
+        };
+        let deadline = match kind {
+            Ordinary::Datagram => timeouts.deadline_of_own(Protocol::Udp, flow, side, now),
+            _ => now.after(timeouts.tcp),
+        };
+        // If the policy has shortened the timeout, the flow's alarm must be set again.
+        let prolonged_ms = u32::try_from(deadline.millis_since(flow.deadline)).ok()?;
+        if !flow.expects(side, transport, *len) {
+            return None;
+        }
+        // The record does not count this packet yet.
+        let by_count = || flow.nat64().map(|_| (flow.packets() as u16).wrapping_add(1));
+        self.rewrite(flow, side, headers, reserved.map(Reserved::take).or_else(by_count), packet);
+        Some(flow.added_by(side, transport, *len, prolonged_ms))
+    }
+
+    /// For any packet that fits a live flow, and needs no other record. For any other it changes nothing, and returns `None`.
     #[inline(always)]
     pub(super) fn execute(&mut self, found: InPlace<'_, Flow<L>>, packet: &mut [u8]) -> Option<Side> {
         let (kind, side) = kinds::ALL[found.kind];
-        if found.record.is_resting() || found.is_overdue() {
+        if found.record.is_resting() || found.is_overdue() || self.has_tap_on(found.record) {
             return None;
         }
         let InPlace { record: flow, now, .. } = found;
-        if !self.taps.is_empty() && self.is_tapped(flow.subscriber()) {
-            return None;
-        }
-        // A look-up in the forwarders would cost them registers, even where no class has timeouts.
-        let timeouts = self.plan.timeouts_of(flow);
-        if side == Side::Inside && flow.realm().is_some() {
-            return self.forward_enveloped_in_place(kind, flow, timeouts, now, packet);
-        }
-        self.forward_ordinary((kind, side), flow, timeouts, now, packet).then_some(side.opposite())
+        let envelope = self.envelope_of(side, flow, packet)?;
+        let contents = &mut packet[envelope.map_or(0, |it| it.len)..];
+        let has_passed = match (kind, side) {
+            (Ordinary::Datagram, _) => {
+                self.forward_in_place(flow, now, side, &kind.headers(contents), contents)
+            }
+            (_, Side::Inside) => self.forward_segment::<false>(flow, now, contents),
+            (_, Side::Outside) => self.forward_segment::<true>(flow, now, contents),
+        };
+        has_passed.then(|| envelope.map_or(side.opposite(), |it| self.take_off(it, packet)))
     }
 
-    /// The same steps for a packet that fits its `flow`, which is live. For any other it changes nothing, and returns false.
-    #[inline(always)]
-    pub(super) fn forward_in_place(
+    #[inline(never)]
+    fn forward_segment<const IS_INBOUND: bool>(
         &self,
         flow: &mut Flow<L>,
-        timeouts: &IdleTimeouts,
+        now: ShardTime,
+        packet: &mut [u8],
+    ) -> bool {
+        let side = if IS_INBOUND { Side::Outside } else { Side::Inside };
+        // Any segment can be read as one that opens is.
+        self.forward_in_place(flow, now, side, &Ordinary::Opening.headers(packet), packet)
+    }
+
+    #[inline(always)]
+    fn forward_in_place(
+        &self,
+        flow: &mut Flow<L>,
         now: ShardTime,
         side: Side,
         headers: &Headers<L::End>,
         packet: &mut [u8],
     ) -> bool {
+        let timeouts = self.plan.timeouts_of(flow);
         if Self::is_due_for_review(flow, timeouts, now, side, headers) {
             return false;
         }
-        if flow.nat64().is_some_and(|session| !self.is_routine_for(&session, side, headers, packet)) {
-            return false;
-        }
-        if side == Side::Outside && flow.realm().is_some_and(|realm| !self.fits_envelope(realm, headers.len))
-        {
-            return false;
-        }
-        let reserved = match self
-            .scope_in_place(flow, side, headers, packet)
-            .map(|it| self.identifications.reserved(now, it))
-        {
-            Some(None) => return false,
-            reserved => reserved.flatten(),
-        };
+        let Some(reserved) = self.prepare_rewrite(flow, now, side, headers, packet) else { return false };
         if let Transport::Tcp(segment) = &headers.transport
             && (former::may_matter(flow)
                 || flow.tcp.is_second_answer(side, segment)
@@ -74,65 +132,30 @@ impl<L: Layout> Middlebox<L> {
         true
     }
 
-    /// The same for a packet of one of the [`kinds`].
     #[inline(always)]
-    pub(super) fn forward_ordinary(
-        &self,
-        (kind, side): (Ordinary, Side),
-        flow: &mut Flow<L>,
-        timeouts: &IdleTimeouts,
-        now: ShardTime,
-        packet: &mut [u8],
-    ) -> bool {
-        match (kind, side) {
-            (Ordinary::Datagram, _) => {
-                self.forward_in_place(flow, timeouts, now, side, &kind.headers(packet), packet)
-            }
-            (Ordinary::Segment, Side::Inside) => self.forward_data::<false>(flow, timeouts, now, packet),
-            (Ordinary::Segment, Side::Outside) => self.forward_data::<true>(flow, timeouts, now, packet),
-            (_, Side::Inside) => self.forward_any_segment::<false>(flow, timeouts, now, packet),
-            (_, Side::Outside) => self.forward_any_segment::<true>(flow, timeouts, now, packet),
-        }
+    fn has_tap_on(&self, flow: &Flow<L>) -> bool {
+        !self.taps.is_empty() && self.is_tapped(flow.subscriber())
     }
 
+    /// `None` unless [rewriting](Self::rewrite) is all that a packet needs. It then has the identification that it is to get, if any.
     #[inline(always)]
-    pub(super) fn forward_data<const IS_INBOUND: bool>(
+    fn prepare_rewrite<K: Layout>(
         &self,
-        flow: &mut Flow<L>,
-        timeouts: &IdleTimeouts,
+        flow: &Flow<K>,
         now: ShardTime,
-        packet: &mut [u8],
-    ) -> bool {
-        let (side, headers) = (side_of(IS_INBOUND), Ordinary::Segment.headers(packet));
-        // Both do the same. But after this test, the compiler can leave out most of the tracker.
-        match headers.transport {
-            Transport::Tcp(segment) if flow.tcp.is_routine(side, &segment) => {
-                self.forward_in_place(flow, timeouts, now, side, &headers, packet)
-            }
-            _ => {
-                std::hint::cold_path();
-                self.forward_any_segment::<IS_INBOUND>(flow, timeouts, now, packet)
-            }
+        side: Side,
+        headers: &Headers<K::End>,
+        packet: &[u8],
+    ) -> Option<Option<Reserved<'_>>> {
+        if flow.nat64().is_some_and(|session| !self.is_routine_for(&session, side, headers, packet))
+            || side == Side::Outside && flow.realm().is_some_and(|it| !self.fits_envelope(it, headers.len))
+        {
+            return None;
         }
-    }
-
-    #[inline(never)]
-    pub(super) fn forward_any_segment<const IS_INBOUND: bool>(
-        &self,
-        flow: &mut Flow<L>,
-        timeouts: &IdleTimeouts,
-        now: ShardTime,
-        packet: &mut [u8],
-    ) -> bool {
-        // Any segment can be read as one that opens is.
-        self.forward_in_place(
-            flow,
-            timeouts,
-            now,
-            side_of(IS_INBOUND),
-            &Ordinary::Opening.headers(packet),
-            packet,
-        )
+        match self.scope_in_place(flow, side, headers, packet) {
+            Some(scope) => self.identifications.reserved(now, scope).map(Some),
+            None => Some(None),
+        }
     }
 
     /// Counts an accepted packet in its flow, and puts off the flow's deadline unless it answers a [query](refresh).
@@ -146,13 +169,13 @@ impl<L: Layout> Middlebox<L> {
         headers: &Headers<L::End>,
     ) {
         let protocol = headers.protocol();
-        let mut deadline = now.after(timeouts.of(protocol, flow));
+        let deadline = match flow.opener() {
+            Side::Inside => timeouts.deadline_of_own(protocol, flow, side, now),
+            Side::Outside => now.after(timeouts.of(protocol, flow)),
+        };
         match flow.opener() {
             _ if protocol == Protocol::Tcp => {}
-            Side::Inside => {
-                let is_answer = (side == Side::Outside) & timeouts.is_query(protocol, flow);
-                deadline = select_unpredictable(is_answer, flow.deadline, deadline);
-            }
+            Side::Inside => {}
             Side::Outside if side == Side::Inside || flow.packets() == 0 => {
                 *flow.silence_mut() = Silence::new(now)
             }
@@ -162,12 +185,13 @@ impl<L: Layout> Middlebox<L> {
         flow.deadline = deadline;
     }
 
+    /// Translates a packet of `flow`, and counts its hop.
     #[inline(always)]
-    pub(super) fn rewrite(
+    pub(super) fn rewrite<K: Layout>(
         &self,
-        flow: &Flow<L>,
+        flow: &Flow<K>,
         side: Side,
-        headers: &Headers<L::End>,
+        headers: &Headers<K::End>,
         identification: Option<u16>,
         packet: &mut [u8],
     ) {
@@ -201,8 +225,4 @@ impl<L: Layout> Middlebox<L> {
             packet.decrement_ttl();
         }
     }
-}
-
-const fn side_of(is_inbound: bool) -> Side {
-    if is_inbound { Side::Outside } else { Side::Inside }
 }

@@ -100,7 +100,7 @@ impl<L: Layout> Middlebox<L> {
         &self,
         session: &Session,
         side: Side,
-        headers: &Headers<L::End>,
+        headers: &Headers<impl Endpoint>,
         packet: &[u8],
     ) -> bool {
         match side {

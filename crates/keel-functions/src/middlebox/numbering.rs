@@ -27,11 +27,11 @@ impl<L: Layout> Middlebox<L> {
 
     /// For a packet of `flow` that is to get an identification in the fast path: those from which that must differ.
     #[inline(always)]
-    pub(super) fn scope_in_place(
+    pub(super) fn scope_in_place<K: Layout>(
         &self,
-        flow: &Flow<L>,
+        flow: &Flow<K>,
         side: Side,
-        headers: &Headers<L::End>,
+        headers: &Headers<K::End>,
         packet: &[u8],
     ) -> Option<Scope> {
         if flow.nat64().is_some() || side == Side::Outside {

@@ -4,7 +4,7 @@ use std::hint::select_unpredictable;
 use std::time::Duration;
 
 use keel_packet::Protocol;
-use keel_state::Timeout;
+use keel_state::{ShardTime, Side, Timeout};
 
 use super::check::{self, SettingsError};
 use crate::{Flow, Layout, PortTimeout, Timeouts};
@@ -68,6 +68,19 @@ impl IdleTimeouts {
             Protocol::Icmp => self.icmp,
             Protocol::Gre | Protocol::Esp | Protocol::SixInFour => self.udp,
         }
+    }
+
+    /// The deadline of a flow that its subscriber opened, after a packet from `side`.
+    #[inline(always)]
+    pub fn deadline_of_own<L: Layout>(
+        &self,
+        protocol: Protocol,
+        flow: &Flow<L>,
+        side: Side,
+        now: ShardTime,
+    ) -> ShardTime {
+        let is_answer = (side == Side::Outside) & self.is_query(protocol, flow);
+        select_unpredictable(is_answer, flow.deadline, now.after(self.of(protocol, flow)))
     }
 
     /// Whether a flow that its subscriber opened is a *query*, which no packet from outside prolongs.

@@ -10,6 +10,7 @@ use std::hint::select_unpredictable;
 const LENGTH: u32 = (1 << 11) - 1;
 /// From here up is how much the sender had unacknowledged when it last had any.
 const FLIGHT_SHIFT: u32 = u64::BITS - Flight::BITS;
+const TOP_SHIFT: u32 = u64::BITS - u16::BITS;
 /// All of it has been acknowledged. The length stays, since that acknowledgement may be lost on its way to the sender.
 const ARRIVED: u64 = 1 << 62;
 /// How much is left after the last piece. A count lends these bits only while it is far from needing them.
@@ -35,8 +36,9 @@ impl Flight {
     }
 
     /// Whether all has been acknowledged.
+    #[inline(always)]
     pub fn has_arrived(self) -> bool {
-        self.0 & ARRIVED != 0
+        self.top() & Self(ARRIVED).top() != 0
     }
 
     /// Whether a true segment with new data in it may begin so far `behind` the sender's end.
@@ -50,9 +52,19 @@ impl Flight {
         if (behind != 0) & (len > 0) & (advance == 0) {
             return self.after_resending(behind, len);
         }
-        let earlier = select_unpredictable((behind as i32 <= 0) & self.has_arrived(), 0, self.length());
-        let moved = self.count() | u64::from(earlier.wrapping_add(advance) & LENGTH) << FLIGHT_SHIFT;
-        Self(select_unpredictable(advance == 0, self.0, moved))
+        select_unpredictable(advance == 0, self, self.without_pieces())
+            .after_new_data(behind as i32 <= 0, advance)
+    }
+
+    /// The same for a flight that is not being resent in pieces, and a segment that `is_all_new` or straddles its sender's end.
+    #[inline(always)]
+    pub fn after_new_data(self, is_all_new: bool, advance: u32) -> Self {
+        let earlier = select_unpredictable(is_all_new & self.has_arrived(), 0, self.length());
+        self.with_top(select_unpredictable(
+            advance == 0,
+            self.top(),
+            self.top_for(earlier.wrapping_add(advance)),
+        ))
     }
 
     /// After an acknowledgement of all but the `rest`.
@@ -61,9 +73,37 @@ impl Flight {
         if self.0 & Self::RESENT != 0 && (rest == 0 || self.0 & RECALL != 0) {
             self = self.without_pieces();
         }
-        let others = self.0 & !(ARRIVED | u64::from(LENGTH) << FLIGHT_SHIFT);
-        let partly = others | u64::from(rest & LENGTH) << FLIGHT_SHIFT;
-        Self(select_unpredictable(rest == 0, self.0 | ARRIVED, partly))
+        self.with_unacknowledged(rest)
+    }
+
+    /// The same for a flight that is not being resent in pieces.
+    #[inline(always)]
+    pub fn with_unacknowledged(self, rest: u32) -> Self {
+        self.with_top(select_unpredictable(rest == 0, self.top() | Self(ARRIVED).top(), self.top_for(rest)))
+    }
+
+    /// What the upper 32 bits of the word have gained since it was `earlier`, if only the flight has changed.
+    #[inline(always)]
+    pub fn added_since(self, earlier: Self) -> u32 {
+        u32::from(self.top().wrapping_sub(earlier.top())) << u16::BITS
+    }
+
+    /// The part of the word that has the flight. Working on no more lets the compiler see that the count stays as it is.
+    #[inline(always)]
+    fn top(self) -> u16 {
+        (self.0 >> TOP_SHIFT) as u16
+    }
+
+    #[inline(always)]
+    fn with_top(self, top: u16) -> Self {
+        Self(u64::from(top) << TOP_SHIFT | self.0 & ((1 << TOP_SHIFT) - 1))
+    }
+
+    /// That part if so much were unacknowledged.
+    #[inline(always)]
+    fn top_for(self, length: u32) -> u16 {
+        let others = self.top() & !Self(ARRIVED | u64::from(LENGTH) << FLIGHT_SHIFT).top();
+        others | ((length & LENGTH) as u16) << (FLIGHT_SHIFT - TOP_SHIFT)
     }
 
     #[cold]
@@ -86,7 +126,7 @@ impl Flight {
 
     #[inline(always)]
     fn length(self) -> u32 {
-        (self.0 >> FLIGHT_SHIFT) as u32 & LENGTH
+        u32::from(self.top() >> (FLIGHT_SHIFT - TOP_SHIFT)) & LENGTH
     }
 
     /// The word with the bits of [`REST`] given back.

@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Parsed, Plan, State};
+use keel_functions::{DropReason, Flow, Layout, Middlebox, Narrow, Occupancy, Parsed, Plan, State};
 use keel_state::testing::Pair;
 use keel_state::{
     BurstFunction, Classified, Engine, Fate, HashKey, NetworkFunction, Record, ShardId, Side, Slot, Store,
@@ -16,45 +16,44 @@ use crate::rig::settings;
 use crate::wire::{self, CLIENT, SERVER, Tcp, subscriber};
 
 /// A middlebox that never says that a packet is ordinary.
-struct General(Middlebox);
+pub struct General<L = Narrow>(pub Middlebox<L>);
 
-impl NetworkFunction for General {
-    type Record = Flow;
+/// Passes these methods on to the middlebox.
+macro_rules! pass_on {
+    ($(fn $name:ident(&$($mutable:ident)? _ $(, $argument:ident: $kind:ty)*) $(-> $result:ty)?;)*) => {$(
+        fn $name(&$($mutable)? self $(, $argument: $kind)*) $(-> $result)? {
+            self.0.$name($($argument),*)
+        }
+    )*};
+}
+
+impl<L: Layout> NetworkFunction for General<L> {
+    type Record = Flow<L>;
     type Derived = Occupancy;
     type Parsed = Parsed;
     type Drop = DropReason;
 
-    fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
-        self.0.steer(side, packet)
-    }
-
-    fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
-        self.0.classify(side, packet)
-    }
-
-    fn process(
-        &mut self,
-        state: &mut State<'_>,
-        parsed: &Parsed,
-        found: Option<Slot>,
-        packet: &mut [u8],
-    ) -> Result<Fate, DropReason> {
-        self.0.process(state, parsed, found, packet)
-    }
-
-    fn longest_idle_timeout(&self) -> Option<keel_state::Timeout> {
-        self.0.longest_idle_timeout()
-    }
-
-    fn expire(&mut self, state: &mut State<'_>, slot: Slot) {
-        self.0.expire(state, slot);
+    pass_on! {
+        fn steer(&_, side: Side, packet: &[u8]) -> Result<ShardId, DropReason>;
+        fn classify(&_, side: Side, packet: &[u8]) -> Result<Classified<Parsed, L::Key>, DropReason>;
+        fn process(&mut _, state: &mut State<'_, L>, parsed: &Parsed, found: Option<Slot>, packet: &mut [u8]) -> Result<Fate, DropReason>;
+        fn take_splice(&mut _) -> Option<keel_state::Splice>;
+        fn consumed(&_) -> Option<u64>;
+        fn idle_timeout(&_, record: &Flow<L>) -> Option<keel_state::Timeout>;
+        fn longest_idle_timeout(&_) -> Option<keel_state::Timeout>;
+        fn fixed_lifetime(&_, record: &Flow<L>) -> Option<Duration>;
+        fn may_sleep(&_, record: &Flow<L>) -> bool;
+        fn rescheduled(&_, record: &Flow<L>, deadline: keel_state::ShardTime, is_asleep: bool) -> Flow<L>;
+        fn use_format(&mut _, format: keel_state::Format);
+        fn begin_owning(&mut _, shard: ShardId);
+        fn expire(&mut _, state: &mut State<'_, L>, slot: Slot);
     }
 }
 
-impl BurstFunction for General {}
+impl<L: Layout> BurstFunction for General<L> {}
 
 const FLOWS: usize = 4;
-const SHARDS: u16 = 2;
+pub const SHARDS: u16 = 2;
 
 /// A packet of one flow. Even flows are TCP, and odd ones UDP.
 #[derive(Clone, Debug)]
@@ -114,9 +113,9 @@ impl Ends {
     }
 }
 
-fn pair<F: BurstFunction<Record = Flow, Derived = Occupancy>>(
+pub fn pair<L: Layout, F: BurstFunction<Record = Flow<L>, Derived = Occupancy>>(
     plan: &Arc<Plan>,
-    wrap: fn(Middlebox) -> F,
+    wrap: fn(Middlebox<L>) -> F,
 ) -> Pair<F> {
     let for_stores = plan.clone();
     let store = move || {
@@ -125,10 +124,12 @@ fn pair<F: BurstFunction<Record = Flow, Derived = Occupancy>>(
     Pair::new(SHARDS, || wrap(Middlebox::new(plan.clone(), [1; 32])), store)
 }
 
+type Records<L> = Vec<(Slot, Flow<L>)>;
+
 /// For each shard, its records and the number of flows that it reports.
-fn state(
-    engine: &Engine<impl BurstFunction<Record = Flow, Derived = Occupancy>>,
-) -> Vec<(Vec<(Slot, Flow)>, usize)> {
+pub fn state<L: Layout>(
+    engine: &Engine<impl BurstFunction<Record = Flow<L>, Derived = Occupancy>>,
+) -> Vec<(Records<L>, usize)> {
     let stores = (0..SHARDS).map(|shard| engine.store(ShardId(shard)).unwrap());
     stores
         .map(|store| (store.records_from(Slot(0)).map(|(slot, flow)| (slot, *flow)).collect(), store.flows()))
@@ -144,7 +145,7 @@ proptest! {
         let pool = if functions.contains("nat") { "" } else { "nat.pool = ['198.18.0.1-198.18.0.2']" };
         let changes = format!("flows.max = 40\n timeouts = {{ udp_s = 1, tcp_s = 3, tcp_transitory_s = 1 }}\n {pool}\n {functions}");
         let plan = Arc::new(Plan::new(settings(&changes), SHARDS).unwrap());
-        let (mut fast, mut general) = (pair(&plan, |it| it), pair(&plan, General));
+        let (mut fast, mut general) = (pair::<Narrow, _>(&plan, |it| it), pair(&plan, General::<Narrow>));
         let ends = |flow| {
             let inside = subscriber(flow as u32 / 2, 5000 + flow as u16);
             Ends { inside, external: inside, next: [u32::MAX - 100, 5_000_000] }
@@ -176,7 +177,7 @@ proptest! {
         steps in prop::collection::vec((0..3u32, 0..8u8, 0..1500u64), 1..40),
     ) {
         let plan = Arc::new(Plan::new(settings("flows.max = 40\n timeouts.tcp_s = 5\n nat.enabled = false"), SHARDS).unwrap());
-        let (mut fast, mut general) = (pair(&plan, |it| it), pair(&plan, General));
+        let (mut fast, mut general) = (pair::<Narrow, _>(&plan, |it| it), pair(&plan, General::<Narrow>));
         for (connection, choice, wait_ms) in steps {
             let number = connection << 28;
             let handshake = [

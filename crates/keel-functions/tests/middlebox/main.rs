@@ -9,6 +9,7 @@ mod damage;
 mod explain;
 mod fairness;
 mod fast_path;
+mod fast_path_kinds;
 mod flow_log;
 mod formats;
 mod forwards;

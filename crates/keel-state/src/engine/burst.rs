@@ -260,14 +260,41 @@ fn fast_path<
             && function.ordinary_kind(&next.class.parsed) == Some(KIND)
     };
     let followers = rest.iter().take_while(is_of_run).count();
-    owner.process_in_place(
+    let count = owner.process_plain(
         slot,
         KIND,
         first.parts::<ANY_PARKED, ANY_BUFFERS>(),
         rest[..followers].iter_mut().map(Staged::parts::<ANY_PARKED, ANY_BUFFERS>),
         #[inline(always)]
         |found, class, copy| {
-            let is_right = found.record.has_key(class.index, class.key, KIND);
+            if !found.record.has_key(class.index, class.key, KIND) {
+                return None;
+            }
+            let (side, added) = function.process_plain(found, &class.parsed, copy)?;
+            Some((side, added, function.take_splice()))
+        },
+    );
+    if count > 0 { count } else { in_place(function, owner, slot, KIND, &mut packets[..=followers]) }
+}
+
+/// The same for a run that does not begin with a plain packet.
+#[inline(never)]
+fn in_place<F: BurstFunction>(
+    function: &mut F,
+    owner: &mut OwnerFor<F>,
+    slot: Slot,
+    kind: usize,
+    packets: &mut [Staged<'_, '_, F>],
+) -> usize {
+    let [first, rest @ ..] = packets else { return 0 };
+    owner.process_in_place(
+        slot,
+        kind,
+        first.parts::<true, true>(),
+        rest.iter_mut().map(Staged::parts::<true, true>),
+        #[inline(always)]
+        |found, class, copy| {
+            let is_right = found.record.has_key(class.index, class.key, kind);
             let side = if is_right { function.process_in_place(found, &class.parsed, copy) } else { None };
             Some((side?, function.take_splice()))
         },

@@ -1,6 +1,6 @@
 //! What a function may add to make the packet path fast: prefetching, parking, and the fast path.
 
-use crate::{ClassifiedBy, Exit, InPlace, NetworkFunction, PacketRef, Side};
+use crate::{Added, ClassifiedBy, Exit, InPlace, NetworkFunction, PacketRef, Plain, Side};
 
 /// A function as the [`Engine`](crate::Engine) runs it. Every method has a default, with which each packet goes whole to its
 /// owner and through [`process`](NetworkFunction::process).
@@ -63,7 +63,21 @@ pub trait BurstFunction: NetworkFunction {
         None
     }
 
-    /// The fast path, for a packet that reads and changes nothing but the record that has its key. Rewrites the packet, and
+    /// The fastest path, which is tried first. It rewrites the packet, and returns the side that it leaves by and what it adds to its record.
+    /// The record must stay [alike](crate::Record::is_alike), and its deadline must not come forward. Or else it changes nothing, and returns `None`.
+    ///
+    /// It must do just what `process` would have done, since the engine may use either.
+    #[inline(always)]
+    fn process_plain(
+        &self,
+        _found: Plain<'_, Self::Record>,
+        _parsed: &Self::Parsed,
+        _packet: &mut [u8],
+    ) -> Option<(Side, Added)> {
+        None
+    }
+
+    /// The next fastest, for any packet that reads and changes nothing but the record that has its key. Rewrites the packet, and
     /// returns the side that it leaves by. Or else changes neither, and returns `None` to leave it to [`process`](NetworkFunction::process).
     ///
     /// It must do just what `process` would have done, since the engine may use either.

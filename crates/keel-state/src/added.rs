@@ -1,0 +1,39 @@
+//! A change of a record, as the function that made it states it.
+
+use crate::Record;
+use crate::delta::RECORD_BYTES;
+
+const WORD: usize = size_of::<u32>();
+
+/// What is added to each 32-bit word of a record's first 64 bytes. No word carries into the next.
+///
+/// It is meant to live in registers. Once [`process_plain`](crate::BurstFunction::process_plain) is inlined most words are
+/// known to be zero, and the rest are applied and logged without anybody reading back a record that has just been written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Added(pub [u32; RECORD_BYTES / WORD]);
+
+impl Added {
+    /// This change and then another.
+    #[inline(always)]
+    pub(crate) fn and(mut self, next: Self) -> Self {
+        for at in 0..self.0.len() {
+            self.0[at] = self.0[at].wrapping_add(next.0[at]);
+        }
+        self
+    }
+
+    /// Makes the change.
+    #[inline(always)]
+    pub fn apply_to<R: Record>(self, record: &mut R) {
+        let words = record.as_mut_bytes().as_chunks_mut::<WORD>().0;
+        for at in 0..self.0.len().min(words.len()) {
+            words[at] = u32::from_ne_bytes(words[at]).wrapping_add(self.0[at]).to_ne_bytes();
+        }
+    }
+
+    /// The record that became `new`.
+    pub(crate) fn taken_from<R: Record>(self, mut new: R) -> R {
+        Self(self.0.map(u32::wrapping_neg)).apply_to(&mut new);
+        new
+    }
+}
