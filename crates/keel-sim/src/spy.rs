@@ -340,6 +340,10 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.outlasts_upgrade(store, record, format)
     }
 
+    fn note_refused(&mut self, side: Side, packet: &[u8]) {
+        self.middlebox.note_refused(side, packet);
+    }
+
     fn begin_owning(&mut self, shard: ShardId) {
         self.middlebox.begin_owning(shard);
     }

@@ -158,6 +158,10 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         self.function.use_format(format);
     }
 
+    fn note_refused(&mut self, side: Side, packet: &[u8]) {
+        self.function.note_refused(side, packet);
+    }
+
     fn begin_owning(&mut self, shard: ShardId) {
         self.function.begin_owning(shard);
     }

@@ -211,6 +211,7 @@ impl<F: BurstFunction> Engine<F> {
             && let Some(side) = self.function.origin_of_new_flow(&class.parsed)
             && !self.refusal.admits(side, now < *refuses_until)
         {
+            self.function.note_refused(side, packet.bytes);
             return self.events.count(Event::DropOverloaded);
         }
         let held = owner.process(now, packet, |state, copy| {

@@ -68,6 +68,10 @@ pub trait NetworkFunction {
         Some(Side::Inside)
     }
 
+    /// Hears of a packet that an overloaded worker drops without having it processed. It may have only its headers.
+    #[inline(always)]
+    fn note_refused(&mut self, _side: Side, _packet: &[u8]) {}
+
     /// Judges and rewrites a packet. `found` is the record that has the key from `classify`, if there is one.
     /// What is done with `state` stands even if the packet is dropped.
     fn process(
