@@ -7,18 +7,29 @@ use keel_state::ShardTime;
 use crate::{Flow, Layout};
 
 /// How long after its deadline a flow may still pass a packet (rule 9).
-const LATEST_MS: i32 = 1000;
+pub(crate) const LATEST_MS: i32 = 1000;
 
-/// Sleepers lie in the order of their external address, which is zero if they have none, their subscriber, port and protocol.
+/// Sleepers lie together by their external address, which is zero if they have none, and then by their subscriber, port and protocol.
+/// The top byte spreads them over the store's parts.
 pub(crate) fn key(address: Ipv4Addr, subscriber: u64, port: u16, protocol: u8) -> u128 {
-    u128::from(address.to_bits()) << 96
-        | u128::from(subscriber) << 32
-        | u128::from(port) << 16
+    let spread = match address.is_unspecified() {
+        true => (subscriber.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8,
+        false => address.octets().into_iter().fold(0, u8::wrapping_add),
+    };
+    u128::from(spread) << 120
+        | u128::from(address.to_bits()) << 88
+        | u128::from(subscriber) << 24
+        | u128::from(port) << 8
         | u128::from(protocol)
 }
 
+/// Whether two keys have the same external address and subscriber.
+pub(crate) fn have_one_holder(one: u128, other: u128) -> bool {
+    one >> 24 == other >> 24
+}
+
 pub(crate) fn external_in(key: u128) -> SocketAddrV4 {
-    SocketAddrV4::new(Ipv4Addr::from_bits((key >> 96) as u32), (key >> 16) as u16)
+    SocketAddrV4::new(Ipv4Addr::from_bits((key >> 88) as u32), (key >> 8) as u16)
 }
 
 impl<L: Layout> Flow<L> {

@@ -316,6 +316,10 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.may_sleep(record)
     }
 
+    fn frees_room_at(&self, occupancy: &Self::Derived, record: &Flow<L>) -> Option<ShardTime> {
+        self.middlebox.frees_room_at(occupancy, record)
+    }
+
     fn is_short_of_room(&self, occupancy: &Self::Derived, records: usize) -> bool {
         self.middlebox.is_short_of_room(occupancy, records)
     }
@@ -353,12 +357,27 @@ impl<L: Layout> NetworkFunction for Spy<L> {
     }
 
     fn expire(&mut self, state: &mut State<'_, L>, slot: Slot) {
+        self.end(state, slot, Middlebox::expire);
+    }
+
+    fn give_way(&mut self, state: &mut State<'_, L>, slot: Slot) {
+        self.end(state, slot, Middlebox::give_way);
+    }
+}
+
+impl<L: Layout> Spy<L> {
+    fn end(
+        &mut self,
+        state: &mut State<'_, L>,
+        slot: Slot,
+        end: fn(&mut Middlebox<L>, &mut State<'_, L>, Slot),
+    ) {
         if self.traffic == Traffic::Mixed || state.get(slot).counts_identifications() {
-            return self.middlebox.expire(state, slot);
+            return end(&mut self.middlebox, state, slot);
         }
         let record = state.get(slot);
         let before = first_line(&record);
-        self.middlebox.expire(state, slot);
+        end(&mut self.middlebox, state, slot);
         if let Traffic::Bulk(_) = self.traffic {
             let has_ended = before.is_flow() && !before.is_resting();
             return self

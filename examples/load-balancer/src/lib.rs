@@ -89,7 +89,7 @@ impl Balancer {
     }
 
     fn end_a_sleeper(&self, state: &mut State<'_, Self>) {
-        let mut slots = state.sleepers(0..=0).map(|(_, slot)| slot).take(SLEEPERS_TRIED);
+        let mut slots = state.sleepers(0..=u128::MAX).map(|(_, slot)| slot).take(SLEEPERS_TRIED);
         let found =
             slots.find(|&slot| state.peek(slot).is_some_and(|it| state.vitality(self, it) != Vitality::Live));
         drop(slots);

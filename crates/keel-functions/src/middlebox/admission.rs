@@ -162,8 +162,8 @@ impl<L: Layout> Middlebox<L> {
         Ok(())
     }
 
-    /// `None` if a subscriber with so few `records` of its own is not metered. A flow that `replaces` another adds none, and so
-    /// always is.
+    /// `None` if a subscriber with so few `records` of its own is not metered. Sleepers do not count. A flow that `replaces` another
+    /// adds none, and so always is.
     #[inline(always)]
     pub(super) fn metered(
         &self,
@@ -173,12 +173,10 @@ impl<L: Layout> Middlebox<L> {
         replaces: bool,
     ) -> Option<Metered> {
         let per_s = self.plan.class_of(subscriber).quotas.new_flows_per_s;
-        (replaces || records >= per_s).then(|| Metered {
-            shard: state.shard(),
-            subscriber,
-            per_s,
-            now: state.now(),
-        })
+        let has_many = |records| records >= per_s;
+        let is_busy =
+            || has_many(records) && has_many(records.saturating_sub(state.derived().sleepers_of(subscriber)));
+        (replaces || is_busy()).then(|| Metered { shard: state.shard(), subscriber, per_s, now: state.now() })
     }
 
     /// The most flows from outside that the shard may have now.

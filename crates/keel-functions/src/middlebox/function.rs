@@ -98,6 +98,14 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
         record.asleep(is_asleep && record.is_flow()).with_deadline(deadline)
     }
 
+    fn frees_room_at(&self, occupancy: &Occupancy, record: &Flow<L>) -> Option<ShardTime> {
+        self.room_is_free_at(occupancy, record)
+    }
+
+    fn give_way(&mut self, state: &mut State<'_, L>, slot: Slot) {
+        self.end_sleeper(state, slot);
+    }
+
     #[inline]
     fn is_short_of_room(&self, occupancy: &Occupancy, records: usize) -> bool {
         let (used, room) = occupancy.flow_usage(&self.plan, records);

@@ -6,15 +6,16 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use keel_packet::{Headers, Protocol};
-use keel_state::{Derived, Record, ShardId, ShardTime, Side, Slot, Vitality};
+use keel_state::{Derived, Record, ShardId, ShardTime, Side, Slot, Timeout, Vitality};
 
 use super::Middlebox;
 use super::lifetime::Place;
 use crate::plan::PoolId;
-use crate::sleeper::{external_in, key};
-use crate::{DropReason, Flow, Layout, Note, State, SubscriberId, mapping};
+use crate::sleeper::{LATEST_MS, external_in, have_one_holder, key};
+use crate::{DropReason, Flow, Layout, Note, Occupancy, State, SubscriberId, mapping};
 
 /// A search that has found something goes on until it has seen so many sleepers.
 const COMPARED: usize = 64;
@@ -24,7 +25,8 @@ const VAIN_FOR_MS: u32 = 250;
 const MOST_SEARCHES: usize = 4096;
 /// One packet must not make its worker seem hung. The next goes on.
 const MOST_ENDED: usize = 4096;
-/// How many give way to each new flow while the table is nearly full. That keeps its reserve free, and room for other records.
+/// How many give way to each new flow that reaches the table's reserve. That keeps it free, and room for other records. Mostly none does,
+/// since expiry [makes room](keel_state::NetworkFunction::frees_room_at) ahead of them.
 const ENDED_FOR_HEADROOM: usize = 2;
 
 /// What a new flow lacks.
@@ -74,8 +76,7 @@ impl<L: Layout> Middlebox<L> {
         };
         let (spared, mut count) = (ended.map(|(slot, _)| slot), 0);
         for _ in 0..ENDED_FOR_HEADROOM {
-            let free = self.free_for_flows(state);
-            if spared.is_none() && 7 * free <= state.derived().flow_usage(&self.plan, state.record_count()).0
+            if spared.is_none() && self.plan.limits.table_reserve.limit(self.free_for_flows(state)).is_some()
             {
                 self.give_way(state, Need::Record, spared);
             }
@@ -108,12 +109,29 @@ impl<L: Layout> Middlebox<L> {
         self.end_sleepers(state, &sleepers) > 0
     }
 
+    /// When a flow that sleeps has nothing left to rest for. It is the time that [`frees_port`](Self::frees_port) goes by.
+    pub(super) fn room_is_free_at(&self, occupancy: &Occupancy, flow: &Flow<L>) -> Option<ShardTime> {
+        let may_rest = flow.holds_port()
+            && self.plan.nat.as_ref().is_some_and(|nat| occupancy.resting() < nat.resting_limit);
+        let most = self.plan.timeouts_of(flow).shortened(flow);
+        let rest_ms = match self.plan.port_rest().min(most.unwrap_or(Duration::MAX)) {
+            rest if may_rest && !rest.is_zero() => LATEST_MS as u32 + Timeout::from(rest).millis(),
+            _ => 0,
+        };
+        (flow.is_flow() && !flow.has_former()).then(|| flow.deadline.plus_millis(rest_ms))
+    }
+
+    /// Ends a flow that sleeps, or was about to.
+    pub(super) fn end_sleeper(&mut self, state: &mut State<'_, L>, slot: Slot) {
+        self.time_out(state, slot);
+        self.notes.count(Note::SleepersGaveWay);
+    }
+
     fn end_sleepers(&mut self, state: &mut State<'_, L>, sleepers: &[(u128, Slot)]) -> usize {
         for &(_, slot) in sleepers {
-            self.time_out(state, slot);
+            self.end_sleeper(state, slot);
             state.end_step();
         }
-        self.notes.add(Note::SleepersGaveWay, sleepers.len());
         sleepers.len()
     }
 
@@ -134,8 +152,11 @@ impl<L: Layout> Middlebox<L> {
         let translated = self.plan.nat.as_ref().zip(self.plan.class_of(subscriber).translation);
         match (reason, translated) {
             (DropReason::TableFull, _) => [Some(Need::Record), None],
-            (DropReason::SubscribersFull | DropReason::InboundShare, _) => {
-                [lacks_entry().then_some(Need::Entry), None]
+            (DropReason::SubscribersFull, _) => [lacks_entry().then_some(Need::Entry), None],
+            (DropReason::InboundShare, _) => {
+                let lacks_record = 7 * self.free_for_flows(state)
+                    <= occupancy.flow_usage(&self.plan, state.record_count()).0;
+                [lacks_entry().then_some(Need::Entry), lacks_record.then_some(Need::Record)]
             }
             (DropReason::Quota | DropReason::PoolFull, Some((nat, translation))) if side == Side::Inside => {
                 let protocol = if protocol.is_tunnel() { Protocol::Icmp } else { protocol };
@@ -184,11 +205,11 @@ impl<L: Layout> Middlebox<L> {
         let mut sleepers = state.sleepers(from..=*keys.end()).chain(before).peekable();
         let are_together = |one: u128, other: u128| match need {
             Need::Record => false,
-            Need::Entry => one >> 32 == other >> 32,
+            Need::Entry => have_one_holder(one, other),
             Need::Port(..) => one == other,
             Need::BlockOn(_) | Need::BlockIn(_) => {
                 let block = |key| self.plan.block_around(external_in(key).port());
-                one >> 32 == other >> 32 && block(one) == block(other)
+                have_one_holder(one, other) && block(one) == block(other)
             }
         };
         let (mut group, mut best, mut least_idle_ms, mut seen) = (Vec::new(), Vec::new(), i32::MAX, 0);

@@ -33,10 +33,10 @@ impl FlowCounts {
 #[derive(Clone, Copy, FromZeros)]
 pub(crate) struct Subscriber {
     id: SubscriberId,
-    /// Where the search for it begins, kept so that moving it needs no hashing.
-    home: u32,
     /// Live and resting. Zero marks a vacant entry.
     records: u32,
+    /// How many of those may be there only for flows that sleep.
+    pub sleepers: u32,
     /// Those that it opened itself.
     pub flows: FlowCounts,
     pub holding: Holding,
@@ -132,11 +132,10 @@ impl Subscribers {
     /// Counts one more record for a subscriber, who is added if it is the first.
     #[inline(always)]
     pub fn add_record(&mut self, id: SubscriberId) -> &mut Subscriber {
-        let home = self.home(id);
-        let at = self.find(id, home);
+        let at = self.find(id, self.home(id));
         if self.entries[at].records == 0 {
             assert!(self.has_room(), "an owner admitted more than {} subscribers", self.capacity);
-            self.entries[at] = Subscriber { id, home: home as u32, ..FromZeros::new_zeroed() };
+            self.entries[at] = Subscriber { id, ..FromZeros::new_zeroed() };
             (self.len, self.unused) = (self.len + 1, self.unused - 1);
         }
         self.entries[at].records += 1;
@@ -176,7 +175,7 @@ impl Subscribers {
         let steps = |from: usize, to: usize| if from <= to { to - from } else { to + size - from };
         let mut at = self.next(gap);
         while self.entries[at].records > 0 {
-            if steps(self.entries[at].home as usize, at) >= steps(gap, at) {
+            if steps(self.home(self.entries[at].id), at) >= steps(gap, at) {
                 self.entries.swap(gap, at);
                 gap = at;
             }
@@ -220,9 +219,9 @@ mod tests {
 
         pub(in crate::occupancy) fn expose(&mut self, flip: &mut Flip) {
             for entry in self.entries.iter_mut() {
-                let Subscriber { id, home, records, flows, holding } = entry;
+                let Subscriber { id, records, sleepers, flows, holding } = entry;
                 flip.any_of([id]);
-                flip.any_of([home, records, &mut flows.live, &mut flows.closed]);
+                flip.any_of([records, sleepers, &mut flows.live, &mut flows.closed]);
                 holding.expose(flip);
             }
             flip.any_of([&mut self.len, &mut self.unused, &mut self.capacity]);

@@ -243,6 +243,52 @@ fn no_sleeper_gives_way_to_a_flow_that_is_refused_anyway_or_has_other_room() {
 }
 
 #[test]
+fn expiry_makes_room_ahead_of_the_flows_that_open_in_a_large_table_that_is_nearly_full() {
+    let mut rig = Rig::new("flows.max = 80000\nnat.pool = ['198.18.0.0/28']");
+    let open = |rig: &mut Rig, flows: std::ops::Range<u32>| {
+        flows.for_each(|it| _ = rig.open(subscriber(it % 500, 1 + (it / 500) as u16)).unwrap())
+    };
+    open(&mut rig, 0..60_000);
+    rig.wait(200.0);
+    open(&mut rig, 60_000..70_900);
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    [101.0, 199.0, 1.0, 116.0].into_iter().for_each(|it| rig.wait(it));
+    assert_eq!(rig.sleepers(), 70_900, "none gives way while no flow opens");
+    open(&mut rig, 70_900..71_200);
+    assert_eq!(rig.sleepers(), 70_900, "nor does a packet wait for one to");
+    (0..60).for_each(|_| rig.wait(0.25));
+    let has_slept_longer = |it: &&keel_functions::Flow| it.is_asleep() && it.inside().port() <= 120;
+    assert_eq!((rig.sleepers(), rig.records().iter().filter(has_slept_longer).count()), (70_300, 60_000));
+}
+
+#[test]
+fn a_crowd_of_sleepers_is_removed_over_half_a_minute_and_none_wakes_meanwhile() {
+    let mut rig = Rig::new("flows.max = 8000");
+    let flow = |number: u32| subscriber(number % 100, 1 + (number / 100) as u16);
+    (0..6000).for_each(|it| _ = rig.open(flow(it)).unwrap());
+    rig.wait(290.0);
+    rig.pair.fail_over();
+    [0.01, 11.0, 288.0, 2.0].into_iter().for_each(|it| rig.wait(it));
+    assert!((5500..6000).contains(&rig.sleepers()), "{}", rig.sleepers());
+    rig.open(flow(5999)).unwrap();
+    let opened = rig.records().into_iter().find(|it| it.is_flow() && it.inside() == flow(5999));
+    assert_eq!(opened.unwrap().packets(), 1);
+    rig.wait(29.0);
+    assert_eq!(rig.sleepers(), 0);
+}
+
+#[test]
+fn sleepers_do_not_count_towards_the_records_from_which_a_subscriber_is_metered() {
+    let burst = |it: &mut Scene, first: u16| (first..).take_while(|&port| it.send(1, port).is_ok()).count();
+    for kind in ALL {
+        let mut it = Scene::new(kind, "subscribers.new_flows_per_s = 10");
+        let allowed = burst(&mut it, 1);
+        it.fall_asleep();
+        assert_eq!(burst(&mut it, 1000), allowed, "{kind:?}");
+    }
+}
+
+#[test]
 fn a_sleepers_port_goes_to_no_other_flow_before_its_rest_is_over() {
     for kind in TRANSLATED {
         let mut it = Scene::new(kind, "nat.block_limit = 1");

@@ -153,6 +153,10 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         self.transact(state, |function, state| function.expire(state, slot));
     }
 
+    fn give_way(&mut self, state: &mut State<'_, F>, slot: Slot) {
+        self.transact(state, |function, state| function.give_way(state, slot));
+    }
+
     fn use_format(&mut self, format: keel_state::Format) {
         self.format = format;
         self.function.use_format(format);
@@ -177,6 +181,7 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         fn fixed_lifetime(&self, record: &F::Record) -> Option<std::time::Duration>;
         fn is_hit_by(&self, record: &F::Record, cut: &keel_state::Cut) -> bool;
         fn may_sleep(&self, record: &F::Record) -> bool;
+        fn frees_room_at(&self, derived: &F::Derived, record: &F::Record) -> Option<keel_state::ShardTime>;
         fn is_short_of_room(&self, derived: &F::Derived, records: usize) -> bool;
         fn rescheduled(&self, record: &F::Record, deadline: keel_state::ShardTime, is_asleep: bool) -> F::Record;
         fn outlasts_upgrade(&self, store: &keel_state::Store<F::Record, F::Derived>, record: &F::Record, format: keel_state::Format) -> bool;

@@ -351,7 +351,7 @@ impl Faults {
         }
         let Some(timeout) = function.idle_timeout(record) else { return Vitality::Overdue };
         let deadline = self.paid_deadline(function, record, slot);
-        let mut is_troubled = self.sleep_left_ms(now, timeout) > 0;
+        let mut is_troubled = self.sleep_left_ms(now, timeout.millis()) > 0;
         for fault in self.in_force(now) {
             if fault.cut != Some(Cut::Suspected) && fault.has_caught(function, record, deadline) {
                 return Vitality::Owed;
@@ -362,9 +362,9 @@ impl Faults {
         if sleeps { Vitality::Asleep } else { Vitality::Overdue }
     }
 
-    /// For how much longer the faults that have ended let a record with this `timeout` sleep.
-    pub fn sleep_left_ms(&self, now: ShardTime, timeout: Timeout) -> u32 {
-        let lasts_ms = timeout.millis().saturating_add(NOTICE_MS);
+    /// For how much longer the faults that have ended let a record with this timeout sleep.
+    pub fn sleep_left_ms(&self, now: ShardTime, timeout_ms: u32) -> u32 {
+        let lasts_ms = timeout_ms.saturating_add(NOTICE_MS);
         self.troubled_at.map_or(0, |at| lasts_ms.saturating_sub(now.age_of(at)))
     }
 }

@@ -130,6 +130,17 @@ pub trait NetworkFunction {
         record
     }
 
+    /// For a record that sleeps: the time from which ending it would free its room at once. If there is one, expiry has it
+    /// [give way](Self::give_way) ahead of the flows that open in a table which is nearly full.
+    fn frees_room_at(&self, _derived: &Self::Derived, _record: &Self::Record) -> Option<ShardTime> {
+        None
+    }
+
+    /// Ends the record in `slot`, which sleeps, for its room.
+    fn give_way(&mut self, state: &mut Transaction<'_, Self::Record, Self::Derived>, slot: Slot) {
+        self.expire(state, slot);
+    }
+
     /// Whether a table of so many `records` has nearly used up the room that it may give to flows, if that is not all of it.
     /// They then expire at their deadline exactly, as when the table [is short of room](Derived::short_of_room).
     fn is_short_of_room(&self, _derived: &Self::Derived, _records: usize) -> bool {

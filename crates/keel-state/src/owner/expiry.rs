@@ -18,6 +18,13 @@ const ALARMS_FOR_OPENING: usize = 4;
 const LONGEST_RECHECK_MS: u32 = 5000;
 /// And this often at the most.
 const SHORTEST_RECHECK_MS: u32 = 250;
+/// How many sleepers give way for each flow that opens while the table is nearly full.
+const ROOM_FOR_OPENING: usize = 2;
+/// Those that timed out last go first: one that could have given way for so long stays, unless the others do not make enough room.
+const FIRST_TO_GO_MS: i32 = 1500;
+/// A fault's sleepers are all due together. If they are more than this, they are removed over so long, in the order of their slots.
+const MANY_SLEEPERS: usize = 1024;
+const LINGER_MS: usize = 30_000;
 /// How many records the walk passes in one turn.
 const WALKED_AT_ONCE: usize = 128;
 
@@ -34,10 +41,15 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         log_bytes: usize,
         function: &F,
     ) -> usize {
-        let earned = std::mem::take(&mut self.openings) * ALARMS_FOR_OPENING;
-        if earned > 0 {
+        let openings = std::mem::take(&mut self.openings);
+        if openings > 0 {
             self.opened_at = self.writer.now;
         }
+        self.room_wanted = match self.store.sleepers() > 0 && self.is_nearly_full(function) {
+            true => (self.room_wanted + openings * ROOM_FOR_OPENING).min(self.store.capacity() / 8),
+            false => 0,
+        };
+        let earned = openings * ALARMS_FOR_OPENING;
         let share = log_bytes / if self.is_short_of_room(function) { 4 } else { 8 };
         let lag =
             self.copy_from.map_or(0, |reached| self.copy_is_due_at().index().saturating_sub(reached.index()));
@@ -51,7 +63,12 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     #[inline]
     fn is_short_of_room<F: NetworkFunction<Record = R, Derived = D>>(&self, function: &F) -> bool {
-        self.store.short_of_room()
+        self.is_nearly_full(function) || self.store.derived().short_of_room()
+    }
+
+    #[inline]
+    fn is_nearly_full<F: NetworkFunction<Record = R, Derived = D>>(&self, function: &F) -> bool {
+        self.store.is_nearly_full()
             || function.is_short_of_room(self.store.derived(), self.store.used().records as usize)
     }
 
@@ -119,13 +136,14 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         (expired, self.has_more_due)
     }
 
-    /// Sets the alarm of a record that is due again, if a fault may have kept a packet from it. Returns whether it has.
+    /// Sets the alarm of a record that is due again, if a fault may have kept a packet from it, or has it give way. Returns
+    /// whether it has done either.
     #[inline(never)]
     fn keep<F: NetworkFunction<Record = R, Derived = D>>(
         &mut self,
         slot: Slot,
         horizon: ShardTime,
-        function: &F,
+        function: &mut F,
     ) -> bool {
         let (now, faults) = (self.writer.time, &self.writer.faults);
         let Some(&record) = self.store.get(slot) else { return false };
@@ -135,7 +153,10 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         // Most faults are soon over, so the first looks come sooner.
         let recheck_ms = overdue_ms.clamp(SHORTEST_RECHECK_MS, LONGEST_RECHECK_MS);
         let wait_ms = match vitality {
-            Vitality::Overdue => return false,
+            Vitality::Overdue => match faults.sleep_left_ms(now, timeout.millis() + self.linger_ms(slot)) {
+                left_ms @ 1.. if self.may_linger(&record, function) => left_ms.min(LONGEST_RECHECK_MS),
+                _ => return false,
+            },
             // Until it is past its grace, the fast path may give it an earlier deadline, and would leave its alarm alone.
             Vitality::Live if !now.is_past(record.deadline()) => GRACE_MS,
             Vitality::Live => {
@@ -145,8 +166,16 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             // It stands in the way of a smaller table.
             Vitality::Asleep if self.store.used().records > self.store.usable().records => return false,
             Vitality::Asleep | Vitality::Owed => {
+                let room_in_ms =
+                    function.frees_room_at(self.store.derived(), &record).map(|at| at.millis_since(now));
+                if room_in_ms.is_some_and(|in_ms| self.wants_room(-in_ms, function)) {
+                    self.room_wanted -= 1;
+                    self.transact(|state| function.give_way(state, slot));
+                    self.store.rearm(slot, horizon.plus_millis(1));
+                    return true;
+                }
                 let (left_ms, is_unpaid) = (
-                    faults.sleep_left_ms(now, timeout),
+                    faults.sleep_left_ms(now, timeout.millis() + self.linger_ms(slot)),
                     faults.paid_deadline(function, &record, slot) != record.deadline(),
                 );
                 let deadline = faults::aged(record.deadline(), vitality == Vitality::Owed || is_unpaid, now);
@@ -154,14 +183,36 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 if (is_new || deadline != record.deadline()) && !self.put_to_sleep(slot, deadline, function) {
                     return false;
                 }
-                if left_ms > 0 { left_ms } else { timeout.millis() }.min(LONGEST_RECHECK_MS)
+                let wait_ms = if left_ms > 0 { left_ms } else { timeout.millis() }.min(LONGEST_RECHECK_MS);
+                room_in_ms.filter(|&in_ms| in_ms > 0).map_or(wait_ms, |in_ms| wait_ms.min(in_ms as u32))
             }
         };
         self.store.postpone_alarm(slot, horizon.plus_millis(wait_ms));
         true
     }
 
-    /// The same for a record that lasts for a fixed time, if some of that [may not have passed](crate::skips).
+    /// Whether a sleeper is to give way, whose room could have been had for so long.
+    fn wants_room<F: NetworkFunction<Record = R, Derived = D>>(&self, free_ms: i32, function: &F) -> bool {
+        let least = if free_ms < FIRST_TO_GO_MS { 0 } else { self.store.capacity() / 64 };
+        free_ms >= 0 && self.room_wanted > least && self.is_nearly_full(function)
+    }
+
+    /// For how long after the end of its sleep the record in `slot` may stay. No packet wakes it then, and it gives way as any sleeper does.
+    fn linger_ms(&self, slot: Slot) -> u32 {
+        let is_crowd = self.store.sleepers() > MANY_SLEEPERS;
+        (usize::from(is_crowd) * LINGER_MS * slot.index() / self.store.capacity()) as u32
+    }
+
+    /// None does that is in the way, or has been ended on purpose.
+    fn may_linger<F: NetworkFunction<Record = R, Derived = D>>(&self, record: &R, function: &F) -> bool {
+        record.sleeps_under().is_some()
+            && self.room_wanted == 0
+            && self.store.used().records <= self.store.usable().records
+            && !record.deadline().is_long_before(self.writer.time)
+            && function.may_sleep(record)
+    }
+
+    /// The same as [`keep`](Self::keep) for a record that lasts for a fixed time, if some of that [may not have passed](crate::skips).
     #[inline(never)]
     fn keep_for_skips<F: NetworkFunction<Record = R, Derived = D>>(
         &mut self,

@@ -30,6 +30,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         }
         (self.damage, self.indexed) = (None, self.capacity());
         self.derived.forget_contradiction();
+        self.sleepers.replace(&self.records, slot, None);
         self.observe(slot, None, old);
         self.expect_consistent();
         self.objected_at = Some(offset);
@@ -46,6 +47,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         let unseen = self.objected_at.unwrap_or(changes.len());
         changes::undo(&changes[unseen..], self);
         self.objected_at = None;
+        self.sleepers.forget_order();
         changes::undo(&changes[offset..unseen], self);
         self.expect_consistent();
     }
