@@ -85,7 +85,7 @@ impl Addresses {
         self.runs.iter().map(|(range, _)| range)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn contains(&self, address: Ipv4Addr) -> bool {
         self.number_of(address).is_some()
     }
@@ -115,6 +115,9 @@ impl Addresses {
     /// The address with a number below [`len`](Self::len).
     #[inline(always)]
     pub fn get(&self, number: u64) -> Ipv4Addr {
+        if let [(only, _)] = &self.runs[..] {
+            return Ipv4Addr::from_bits(only.first().to_bits() + number as u32);
+        }
         let (run, base) = self.runs[self.runs.partition_point(|&(_, base)| base <= number) - 1];
         Ipv4Addr::from_bits(run.first().to_bits() + (number - base) as u32)
     }

@@ -7,6 +7,7 @@ use keel_state::{ShardId, Side};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::occupancy::{Holding, Ports};
 use crate::plan::{NatPlan, PoolId, Translation};
 use crate::{DropReason, Flow, Occupancy, SubscriberId, SubscriberName};
 
@@ -21,7 +22,9 @@ impl PortChooser {
         Self { random: StdRng::from_seed(seed) }
     }
 
-    /// A free external address and port for a subscriber's next flow, and whether its block was free too.
+    /// Every port that is not a forward's is chosen here: first the address, then the block, then the port.
+    ///
+    /// Returns a free external end for a subscriber's next flow, and whether its block was free too.
     #[inline(always)]
     pub fn choose(
         &mut self,
@@ -33,86 +36,109 @@ impl PortChooser {
         protocol: Protocol,
     ) -> Result<(SocketAddrV4, bool), DropReason> {
         occupancy.expect_layout(nat, shard);
-        if nat.reserved.has_any() {
-            return self.choose_unreserved(nat, (pool, block_limit), shard, occupancy, subscriber, protocol);
-        }
-        // A subscriber keeps to one address, and is refused if that is full (RFC 7857, section 4).
-        let holding = occupancy.holding_to_keep(nat, pool, subscriber.id());
-        let (address, external) = match holding {
-            Some(holding) => (holding.address(), occupancy.address_at(nat, holding.address())),
-            None => {
-                first_address(nat, pool, shard, occupancy, subscriber.id()).ok_or(DropReason::PoolFull)?
-            }
-        };
-        let (ports, own_block) = (occupancy.ports(), holding.and_then(|it| it.block_with_room(protocol)));
-        if own_block.is_some_and(|block| !ports.was_given_to(subscriber, address, block)) {
-            return self.choose_unreserved(nat, (pool, block_limit), shard, occupancy, subscriber, protocol);
-        }
-        if let (None, Some(holding)) = (own_block, holding) {
-            if holding.blocks() >= block_limit {
-                return Err(DropReason::Quota);
-            }
-            if !nat.block_reserve.admits(holding.blocks(), ports.free_blocks().count(address)) {
-                return Err(DropReason::PoolFull);
-            }
-        }
+        let seat = Seat::of(subscriber.id(), nat, pool, shard, occupancy).ok_or(DropReason::PoolFull)?;
+        let ports = occupancy.ports();
+        let own_block = seat.block_with_room(nat, ports, subscriber, protocol);
         let block = match own_block {
             Some(block) => block,
-            None => ports.free_blocks().draw(address, &mut self.random).ok_or(DropReason::PoolFull)?,
+            None => self.draw_block(nat, ports, seat, block_limit.into(), protocol)?,
         };
-        let port = ports.draw_port(address, block, protocol, &mut self.random);
-        Ok((SocketAddrV4::new(external, port), own_block.is_none()))
+        let port = ports.draw_port(seat.place, block, protocol, &mut self.random);
+        Ok((SocketAddrV4::new(seat.address, port), own_block.is_none()))
     }
 
-    /// The same where some blocks must be passed over: those of forwards, and those from before a change of `subscriber_length`.
+    /// A block for a subscriber that has none with room that it may use.
     #[inline(never)]
-    fn choose_unreserved(
+    fn draw_block(
         &mut self,
         nat: &NatPlan,
-        (pool, block_limit): (PoolId, usize),
-        shard: ShardId,
-        occupancy: &Occupancy,
-        subscriber: SubscriberName,
+        ports: &Ports,
+        seat: Seat<'_>,
+        block_limit: usize,
         protocol: Protocol,
-    ) -> Result<(SocketAddrV4, bool), DropReason> {
-        let (ports, free) = (occupancy.ports(), occupancy.ports().free_blocks());
-        let fixed = nat.reserved.address_of(subscriber.id());
-        let holding = occupancy.holding_for(nat, pool, subscriber.id(), fixed);
-        let (place, address) = match (holding, fixed) {
-            (Some(holding), _) => (holding.address(), occupancy.address_at(nat, holding.address())),
-            (None, Some(address)) => (occupancy.place_of(address), address),
-            (None, None) => {
-                first_address(nat, pool, shard, occupancy, subscriber.id()).ok_or(DropReason::PoolFull)?
-            }
-        };
-        let start_of = |block: u16| {
-            SocketAddrV4::new(address, nat.first_port + (usize::from(block) * nat.port_block) as u16)
-        };
-        let may_use = |block: &u16| !nat.is_for_forwards(start_of(*block));
-        let with_room = || holding.into_iter().flat_map(|it| ports.blocks_with_room(it, protocol));
-        let own_block = with_room().filter(may_use).find(|&it| ports.was_given_to(subscriber, place, it));
-        let block = match own_block {
-            Some(block) => block,
-            None => {
-                // Those that it may not use do not count.
-                let held = holding.map_or(0, |it| it.blocks()) - with_room().count();
-                if held >= block_limit {
-                    return Err(DropReason::Quota);
-                }
-                let is_admitted = held == 0 || nat.block_reserve.admits(held, free.count(place));
-                let drawn = free.draw(place, &mut self.random).filter(may_use);
-                let other =
-                    || free.search(place, 0..free.per_address() as u16, &mut self.random).find(may_use);
-                drawn.or_else(other).filter(|_| is_admitted).ok_or(DropReason::PoolFull)?
-            }
-        };
-        let port = ports.draw_port(place, block, protocol, &mut self.random);
-        Ok((SocketAddrV4::new(address, port), own_block.is_none()))
+    ) -> Result<u16, DropReason> {
+        let free = ports.free_blocks();
+        // Those that it may not use do not count.
+        let held = seat.holding.map_or(0, |it| it.blocks() - ports.blocks_with_room(it, protocol).count());
+        if held >= block_limit {
+            return Err(DropReason::Quota);
+        }
+        if held > 0 && !nat.block_reserve.admits(held, free.count(seat.place)) {
+            return Err(DropReason::PoolFull);
+        }
+        let may_use = |&block: &u16| !seat.is_for_forwards(nat, block);
+        let drawn = free.draw(seat.place, &mut self.random).ok_or(DropReason::PoolFull)?;
+        let other = || free.search(seat.place, 0..free.per_address() as u16, &mut self.random).find(may_use);
+        Some(drawn).filter(may_use).or_else(other).ok_or(DropReason::PoolFull)
     }
 
     /// For other numbers that nobody may predict.
     pub fn random(&mut self) -> &mut impl Rng {
         &mut self.random
+    }
+}
+
+/// The address that a subscriber's next port is to come from.
+#[derive(Clone, Copy)]
+struct Seat<'a> {
+    address: Ipv4Addr,
+    /// That address's among the shard's.
+    place: usize,
+    /// What the subscriber has there already.
+    holding: Option<&'a Holding>,
+}
+
+impl<'a> Seat<'a> {
+    /// A subscriber keeps to one address, and is refused if that is full (RFC 7857, section 4). A forward fixes which.
+    #[inline(always)]
+    fn of(
+        subscriber: SubscriberId,
+        nat: &NatPlan,
+        pool: PoolId,
+        shard: ShardId,
+        occupancy: &'a Occupancy,
+    ) -> Option<Self> {
+        let fixed = nat.reserved.address_of(subscriber);
+        let holding = occupancy.holding_for(nat, pool, subscriber, fixed);
+        let (place, address) = match (holding, fixed) {
+            (Some(holding), _) => (holding.address(), occupancy.address_at(nat, holding.address())),
+            (None, Some(address)) => (occupancy.place_of(address), address),
+            (None, None) => first_address(nat, pool, shard, occupancy, subscriber)?,
+        };
+        Some(Self { address, place, holding })
+    }
+
+    /// The first of the subscriber's blocks that has a free port, and that it may use.
+    #[inline(always)]
+    fn block_with_room(
+        self,
+        nat: &NatPlan,
+        ports: &Ports,
+        subscriber: SubscriberName,
+        protocol: Protocol,
+    ) -> Option<u16> {
+        let (holding, first) = (self.holding?, self.holding?.block_with_room(protocol)?);
+        if self.may_use(nat, ports, subscriber, first) {
+            return Some(first);
+        }
+        std::hint::cold_path();
+        ports
+            .blocks_with_room(holding, protocol)
+            .find(move |&block| self.may_use(nat, ports, subscriber, block))
+    }
+
+    /// It may not if a forward has come to be in the block, or if the block is from before a change of `subscriber_length`.
+    #[inline(always)]
+    fn may_use(self, nat: &NatPlan, ports: &Ports, subscriber: SubscriberName, block: u16) -> bool {
+        !self.is_for_forwards(nat, block) && ports.was_given_to(subscriber, self.place, block)
+    }
+
+    #[inline(always)]
+    fn is_for_forwards(self, nat: &NatPlan, block: u16) -> bool {
+        nat.reserved.may_have(Side::Outside, self.address) && {
+            let first_port = nat.first_port + (usize::from(block) * nat.port_block) as u16;
+            nat.is_for_forwards(SocketAddrV4::new(self.address, first_port))
+        }
     }
 }
 

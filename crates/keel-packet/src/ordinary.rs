@@ -183,13 +183,12 @@ impl Ordinary {
             Self::Segment => {
                 Transport::Tcp(view::<tcp::Header>(payload).0.plain_segment(usize::from(len) - ip_len))
             }
-            Self::Opening | Self::Closing => match tcp::Header::parse(payload) {
-                Ok((header, segment)) => Transport::Tcp(tcp::Segment {
-                    payload_len: len - (ip_len + header.len()) as u16,
-                    ..segment
-                }),
-                Err(_) => panic!("the packet is not of that kind"),
-            },
+            Self::Opening => Transport::Tcp(
+                view::<tcp::Header>(payload).0.opening_segment(payload, usize::from(len) - ip_len),
+            ),
+            Self::Closing => {
+                Transport::Tcp(view::<tcp::Header>(payload).0.closing_segment(usize::from(len) - ip_len))
+            }
             Self::Datagram => Transport::Udp,
         };
         Headers {

@@ -121,6 +121,25 @@ impl Header {
         }
     }
 
+    /// The same if it is a SYN, whose `bytes` include its options.
+    #[inline(always)]
+    pub fn opening_segment(&self, bytes: &[u8], len: usize) -> Segment {
+        let window_scale = window_scale(&bytes[size_of::<Self>()..self.len()]);
+        self.flagged_segment(Kind::Syn { window_scale }, len)
+    }
+
+    /// The same if it is a FIN or an RST.
+    #[inline(always)]
+    pub fn closing_segment(&self, len: usize) -> Segment {
+        self.flagged_segment(if self.flags & RST == 0 { Kind::Fin } else { Kind::Rst }, len)
+    }
+
+    #[inline(always)]
+    fn flagged_segment(&self, kind: Kind, len: usize) -> Segment {
+        let acknowledgement = (self.flags & ACK != 0).then_some(self.acknowledgement.get());
+        Segment { kind, acknowledgement, ..self.plain_segment(len) }
+    }
+
     /// With the options.
     #[inline(always)]
     pub(crate) fn len(&self) -> usize {

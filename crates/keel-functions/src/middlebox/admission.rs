@@ -266,9 +266,7 @@ impl<L: Layout> Middlebox<L> {
     fn inbound_may_keep_port(&self, class: &ClassPlan, held: FlowCounts, external: L::End) -> bool {
         let Some((nat, external)) = self.in_pool(external) else { return true };
         nat.is_for_forwards(external)
-            || class
-                .translation
-                .is_none_or(|it| (held.total() as usize) < it.block_limit.saturating_mul(nat.port_block) / 2)
+            || class.translation.is_none_or(|it| (held.total() as usize) < it.most_ports(nat.port_block) / 2)
     }
 
     /// Whether a flow from outside may open to `inside`, whose entry and block of ports it would keep in use.

@@ -5,13 +5,15 @@
 
 use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Headers, Ordinary, Protocol, Rewrite, Transport, ipv4, ipv6};
-use keel_state::{Added, InPlace, Plain, ShardTime, Side};
+use keel_state::{Added, InPlace, KINDS, Plain, ShardTime, Side};
 
 use super::{Middlebox, nat64};
 use crate::identification::Reserved;
 use crate::plan::IdleTimeouts;
 use crate::silence::Silence;
 use crate::{Flow, Layout, Realm, former, kinds, nat};
+
+type Forwarder<L, K> = fn(&Middlebox<L>, &mut Flow<K>, &IdleTimeouts, ShardTime, &mut [u8]) -> bool;
 
 impl<L: Layout> Middlebox<L> {
     /// For data or an acknowledgement that comes in order on a plain flow. For any other packet it changes nothing, and returns `None`.
@@ -77,45 +79,49 @@ impl<L: Layout> Middlebox<L> {
     /// For any packet that fits a live flow, and needs no other record. For any other it changes nothing, and returns `None`.
     #[inline(always)]
     pub(super) fn execute(&mut self, found: InPlace<'_, Flow<L>>, packet: &mut [u8]) -> Option<Side> {
-        let (kind, side) = kinds::ALL[found.kind];
+        let (_, side) = kinds::ALL[found.kind];
         if found.record.is_resting() || found.is_overdue() || self.has_tap_on(found.record) {
             return None;
         }
         let InPlace { record: flow, now, .. } = found;
+        let timeouts = self.plan.timeouts_of(flow);
+        if flow.is_ipv4() {
+            let forward = Self::forwarder(found.kind);
+            return forward(self, flow.as_ipv4_mut(), timeouts, now, packet).then_some(side.opposite());
+        }
         let envelope = self.envelope_of(side, flow, packet)?;
         let contents = &mut packet[envelope.map_or(0, |it| it.len)..];
-        let has_passed = match (kind, side) {
-            (Ordinary::Datagram, _) => {
-                self.forward_in_place(flow, now, side, &kind.headers(contents), contents)
-            }
-            (_, Side::Inside) => self.forward_segment::<false>(flow, now, contents),
-            (_, Side::Outside) => self.forward_segment::<true>(flow, now, contents),
-        };
+        let has_passed = Self::forwarder(found.kind)(self, flow, timeouts, now, contents);
         has_passed.then(|| envelope.map_or(side.opposite(), |it| self.take_off(it, packet)))
     }
 
-    #[inline(never)]
-    fn forward_segment<const IS_INBOUND: bool>(
-        &self,
-        flow: &mut Flow<L>,
-        now: ShardTime,
-        packet: &mut [u8],
-    ) -> bool {
-        let side = if IS_INBOUND { Side::Outside } else { Side::Inside };
-        // Any segment can be read as one that opens is.
-        self.forward_in_place(flow, now, side, &Ordinary::Opening.headers(packet), packet)
+    /// [`forward_in_place`](Self::forward_in_place) for one of the [`kinds`].
+    #[inline(always)]
+    fn forwarder<K: Layout>(kind: usize) -> Forwarder<L, K> {
+        let all: &[Forwarder<L, K>; KINDS] = &[
+            Self::forward_in_place::<K, 0>,
+            Self::forward_in_place::<K, 1>,
+            Self::forward_in_place::<K, 2>,
+            Self::forward_in_place::<K, 3>,
+            Self::forward_in_place::<K, 4>,
+            Self::forward_in_place::<K, 5>,
+            Self::forward_in_place::<K, 6>,
+            Self::forward_in_place::<K, 7>,
+        ];
+        all[kind]
     }
 
-    #[inline(always)]
-    fn forward_in_place(
+    /// Each kind of packet needs only a small part of the tracker, and the compiler leaves out the rest.
+    #[inline(never)]
+    fn forward_in_place<K: Layout, const KIND: usize>(
         &self,
-        flow: &mut Flow<L>,
+        flow: &mut Flow<K>,
+        timeouts: &IdleTimeouts,
         now: ShardTime,
-        side: Side,
-        headers: &Headers<L::End>,
         packet: &mut [u8],
     ) -> bool {
-        let timeouts = self.plan.timeouts_of(flow);
+        let (kind, side) = kinds::ALL[KIND];
+        let headers = &kind.headers(packet);
         if Self::is_due_for_review(flow, timeouts, now, side, headers) {
             return false;
         }
@@ -160,13 +166,13 @@ impl<L: Layout> Middlebox<L> {
 
     /// Counts an accepted packet in its flow, and puts off the flow's deadline unless it answers a [query](refresh).
     #[inline(always)]
-    pub(super) fn count(
+    pub(super) fn count<K: Layout>(
         &self,
-        flow: &mut Flow<L>,
+        flow: &mut Flow<K>,
         timeouts: &IdleTimeouts,
         now: ShardTime,
         side: Side,
-        headers: &Headers<L::End>,
+        headers: &Headers<K::End>,
     ) {
         let protocol = headers.protocol();
         let deadline = match flow.opener() {

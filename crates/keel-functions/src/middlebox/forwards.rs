@@ -31,13 +31,11 @@ impl<L: Layout> Middlebox<L> {
         side: Side,
         headers: &Headers<L::End>,
     ) -> Option<Forward> {
-        self.plan.nat.as_ref().filter(|nat| nat.reserved.has_any())?;
-        self.usable_forward_at(
-            state,
-            side,
-            headers.protocol(),
-            flow::local_and_remote(side, &headers.ipv4()?).0,
-        )
+        let (local, _) = flow::local_and_remote(side, &headers.ipv4()?);
+        if !self.plan.nat.as_ref()?.reserved.may_have(side, *local.ip()) {
+            return None;
+        }
+        self.usable_forward_at(state, side, headers.protocol(), local)
     }
 
     #[inline(never)]

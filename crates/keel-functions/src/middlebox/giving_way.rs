@@ -12,7 +12,7 @@ use keel_packet::{Headers, Protocol};
 use keel_state::{Derived, Record, ShardId, ShardTime, Side, Slot, Timeout, Vitality};
 
 use super::Middlebox;
-use super::lifetime::Place;
+use super::opening::{Allowed, Place};
 use crate::plan::PoolId;
 use crate::sleeper::{LATEST_MS, external_in, have_one_holder, key};
 use crate::{DropReason, Flow, Layout, Note, Occupancy, State, SubscriberId, mapping};
@@ -58,39 +58,53 @@ impl Need {
 }
 
 impl<L: Layout> Middlebox<L> {
-    /// [`open_if_there_is_room`](Self::open_if_there_is_room) in a shard that has sleepers.
+    /// Ends the sleepers that a new flow of an `inside` end should not have to meet, in a shard that has any. Returns what has become of the
+    /// `ended` flow whose place it is to take.
     #[cold]
     #[inline(never)]
-    pub(super) fn open_among_sleepers(
+    pub(super) fn give_way_ahead(
         &mut self,
         state: &mut State<'_, L>,
-        (side, headers): (Side, Headers<L::End>),
+        side: Side,
+        protocol: Protocol,
         inside: L::End,
         ended: Option<(Slot, Flow<L>)>,
-        packet: &[u8],
-    ) -> Result<(Flow<L>, Place), DropReason> {
-        let ended = match side == Side::Inside && self.end_outdated_mapping(state, headers.protocol(), inside)
-        {
+    ) -> Option<(Slot, Flow<L>)> {
+        let ended = match side == Side::Inside && self.end_outdated_mapping(state, protocol, inside) {
             true => ended.and_then(|(_, flow)| mapping::find(state, Side::Inside, &flow)),
             false => ended,
         };
-        let (spared, mut count) = (ended.map(|(slot, _)| slot), 0);
+        let spared = ended.map(|(slot, _)| slot);
         for _ in 0..ENDED_FOR_HEADROOM {
             if spared.is_none() && self.plan.limits.table_reserve.limit(self.free_for_flows(state)).is_some()
             {
                 self.give_way(state, Need::Record, spared);
             }
         }
-        loop {
-            let reason = match self.open_if_there_is_room(state, side, &headers, inside, ended, packet) {
-                Err(reason) if count < MOST_ENDED => reason,
-                opened => return opened,
-            };
+        ended
+    }
+
+    /// Has sleepers give way to a flow that was refused for this `reason`, and tries [again](Self::open_if_there_is_room), for as long as that helps.
+    pub(super) fn open_among_sleepers(
+        &mut self,
+        state: &mut State<'_, L>,
+        (side, headers): (Side, &Headers<L::End>),
+        Allowed { inside, ended }: Allowed<L>,
+        mut reason: DropReason,
+        packet: &[u8],
+    ) -> Result<(Flow<L>, Place), DropReason> {
+        let (spared, mut count) = (ended.map(|(slot, _)| slot), 0);
+        while count < MOST_ENDED {
             let needs = self.needs(state, reason, side, headers.protocol(), self.plan.subscriber_at(inside));
-            let ended =
+            let given =
                 needs.into_iter().flatten().map(|need| self.give_way(state, need, spared)).find(|&it| it > 0);
-            count += ended.ok_or(reason)?;
+            count += given.ok_or(reason)?;
+            match self.open_if_there_is_room(state, side, headers, Allowed { inside, ended }, packet) {
+                Err(another) => reason = another,
+                opened => return opened,
+            }
         }
+        Err(reason)
     }
 
     /// Ends the mapping of an `inside` end if only sleepers keep it, and it is of a kind that would not be given today. Returns whether it has.
@@ -164,7 +178,7 @@ impl<L: Layout> Middlebox<L> {
                 let address = holding.map(|it| occupancy.address_at(nat, it.address()));
                 let is_out_of_ports = holding.is_some_and(|it| {
                     it.block_with_room(protocol).is_none()
-                        && (reason == DropReason::PoolFull || it.blocks() >= translation.block_limit)
+                        && (reason == DropReason::PoolFull || it.blocks() >= translation.block_limit.into())
                 });
                 let port =
                     address.filter(|_| is_out_of_ports).map(|it| Need::Port(it, subscriber, protocol as u8));

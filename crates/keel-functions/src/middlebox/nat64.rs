@@ -59,6 +59,7 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// Whether a packet changes its family if it passes. It has `found` a record, or none.
+    #[inline(always)]
     pub(super) fn changes_family(
         &self,
         state: &mut State<'_, L>,

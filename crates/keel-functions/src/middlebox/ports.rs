@@ -169,7 +169,7 @@ impl<L: Layout> Middlebox<L> {
             }
         };
         let flow = flow.with_port(Port::Shared(external));
-        mapping::join(state, filtering, &flow);
+        mapping::join(state, filtering, &{ flow });
         Ok(flow)
     }
 

@@ -28,6 +28,14 @@ pub(super) enum Sequel {
     Answers,
 }
 
+impl Sequel {
+    /// Whether the flow keeps its connection.
+    #[inline(always)]
+    pub fn goes_on(self) -> bool {
+        matches!(self, Self::GoesOn | Self::Calls | Self::Waits)
+    }
+}
+
 impl<L: Layout> Middlebox<L> {
     /// Judges a packet of a live flow, and updates the flow for it if that goes on.
     #[inline]

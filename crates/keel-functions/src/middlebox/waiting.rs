@@ -8,6 +8,7 @@ use keel_packet::{Endpoint, Headers, Transport};
 use keel_state::{Side, Slot};
 
 use super::Middlebox;
+use super::opening::Allowed;
 use super::ports::Grant;
 use crate::flow::Port;
 use crate::reserve::Reserve;
@@ -73,8 +74,8 @@ impl<L: Layout> Middlebox<L> {
             it.set_has_former(false);
             (slot, it.with_deadline(state.overdue_deadline()))
         });
-        let (flow, place) =
-            self.open_if_there_is_room(state, Side::Outside, &syn, inside, ended.or(old), packet)?;
+        let allowed = Allowed { inside, ended: ended.or(old) };
+        let (flow, place) = self.open_if_there_is_room(state, Side::Outside, &syn, allowed, packet)?;
         displaced.inspect(|(_, it)| former::forget(state, it, |_| true));
         forget(state, &flow);
         let mut flow = flow.with_connection_of(&waiting);

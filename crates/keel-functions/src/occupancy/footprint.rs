@@ -25,7 +25,13 @@ impl Footprint {
         self.flows
     }
 
+    #[inline(always)]
     pub fn of(&self, subscriber: SubscriberId) -> FlowCounts {
+        if self.flows == 0 { FlowCounts::default() } else { self.search(subscriber) }
+    }
+
+    #[inline(never)]
+    fn search(&self, subscriber: SubscriberId) -> FlowCounts {
         self.by_subscriber.get(&subscriber).copied().unwrap_or_default()
     }
 

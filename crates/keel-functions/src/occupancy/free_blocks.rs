@@ -136,7 +136,7 @@ fn find(heaps: impl Iterator<Item = u32>, mut skip: u32) -> (usize, u32) {
 }
 
 /// The place of the set bit that has `skip` others below it.
-#[inline]
+#[inline(always)]
 pub(super) fn nth_bit(word: u64, mut skip: u32) -> usize {
     let mut at = 0;
     for half in [32, 16, 8, 4, 2, 1] {

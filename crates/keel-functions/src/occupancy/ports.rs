@@ -3,6 +3,8 @@
 //! A block belongs to one subscriber for as long as it holds a record. Within it, each protocol numbers its
 //! ports separately. Addresses are counted from the shard's first.
 
+use std::hint::select_unpredictable;
+
 use keel_memory::{Flat, prefetch_element};
 use keel_packet::Protocol;
 use keel_state::invariant;
@@ -241,24 +243,28 @@ impl Ports {
         let (space, (head, taken)) = (space_of(protocol), self.block(address, block));
         let (held, first) = (head.held[space], space * self.block_size);
         let vacancies = self.block_size as u32 - u32::from(held);
-        let (skip, mut seen, mut drawn) = (random.random_range(0..vacancies), 0, 0);
-        for (word, mask) in words_of(first, first + self.block_size) {
-            let free = !taken[word] & mask;
-            if (seen..seen + free.count_ones()).contains(&skip) {
-                drawn = word * WORD + nth_bit(free, skip - seen);
-            }
-            seen += free.count_ones();
+        // With so few vacancies and 32 random bits, no port is likelier than another by more than 1 in 65,536.
+        let skip = ((u64::from(random.next_u32()) * u64::from(vacancies)) >> u32::BITS) as u32;
+        let (mut offset, mut seen, mut drawn) = (0, 0, (0, 0, 0));
+        while offset < self.block_size {
+            let at = first + offset;
+            let width = (self.block_size - offset).min(WORD - at % WORD);
+            let free = !taken[at / WORD] >> (at % WORD) & u64::MAX >> (WORD - width);
+            drawn = select_unpredictable(seen <= skip, (offset, free, seen), drawn);
+            (offset, seen) = (offset + width, seen + free.count_ones());
         }
         // Invariant: the bits agree with the count. A bit that bad memory has cleared would have a port given out twice,
         // and that would stop each backup in turn, and never this node.
         invariant!(
-            seen == vacancies,
-            "block {} of address {} has not the {} ports taken that it counts",
+            seen == vacancies && vacancies > 0,
+            "block {} of address {} is full, or has not the {} ports taken that it counts",
             { block },
             { address },
             { held }
         );
-        (self.first_port + usize::from(block) * self.block_size + drawn - first) as u16
+        let (offset, free, before) = drawn;
+        (self.first_port + usize::from(block) * self.block_size + offset + nth_bit(free, skip - before))
+            as u16
     }
 
     /// Prefetches what drawing a port from a block reads.
@@ -393,15 +399,6 @@ impl Ports {
     fn start_of(&self, address: usize, block: u16) -> usize {
         (address * self.blocks_per_address + usize::from(block)) * self.words_per_block
     }
-}
-
-/// The words that have the bits from `first` to `end`, each with a mask of those.
-#[inline(always)]
-fn words_of(first: usize, end: usize) -> impl Iterator<Item = (usize, u64)> {
-    (first / WORD..end.div_ceil(WORD)).map(move |word| {
-        let (before, beyond) = (first.saturating_sub(word * WORD), ((word + 1) * WORD).saturating_sub(end));
-        (word, u64::MAX << before & u64::MAX >> beyond)
-    })
 }
 
 #[cfg(test)]

@@ -32,19 +32,30 @@ pub(crate) struct ClassPlan {
     pub(super) members: Vec<IpNet>,
 }
 
-/// How a class's new flows get their ports.
+/// How a class's new flows get their ports. It is aligned so as to move as one word.
 #[derive(Clone, Copy, Debug)]
+#[repr(align(8))]
 pub(crate) struct Translation {
     pub pool: PoolId,
     pub mapping: Mapping,
     pub filtering: Filtering,
-    pub block_limit: usize,
+    /// No address has more blocks than this can say.
+    pub block_limit: u16,
+}
+
+fn at_most_all_blocks(limit: usize) -> u16 {
+    limit.try_into().unwrap_or(u16::MAX)
 }
 
 impl Translation {
     #[inline(always)]
     pub fn shares_ports(&self) -> bool {
         self.mapping == Mapping::EndpointIndependent
+    }
+
+    /// How many ports of each protocol a subscriber may have, in blocks of this size.
+    pub fn most_ports(&self, port_block: usize) -> usize {
+        if self.block_limit == u16::MAX { usize::MAX } else { usize::from(self.block_limit) * port_block }
     }
 
     fn checked(self, section: &str) -> Result<Self, SettingsError> {
@@ -54,7 +65,7 @@ impl Translation {
             let remedy = format!("set `{section}.mapping` to \"endpoint-independent\" too");
             return Err(error(&format!("{section}.filtering"), problem, remedy));
         }
-        check::count(&format!("{section}.block_limit"), self.block_limit, usize::MAX)?;
+        check::count(&format!("{section}.block_limit"), self.block_limit.into(), usize::MAX)?;
         Ok(self)
     }
 }
@@ -84,7 +95,7 @@ impl Classes {
             pool: PoolId::DEFAULT,
             mapping: nat.mapping,
             filtering: nat.filtering,
-            block_limit: nat.block_limit.unwrap_or(usize::MAX),
+            block_limit: nat.block_limit.map_or(u16::MAX, at_most_all_blocks),
         };
         let usual = &settings.subscribers;
         let default = ClassPlan {
@@ -222,7 +233,7 @@ impl Builder<'_> {
             Mapping::PerFlow => Filtering::AddressAndPortDependent,
             Mapping::EndpointIndependent => usual.filtering,
         });
-        let block_limit = class.block_limit.unwrap_or(usual.block_limit);
+        let block_limit = class.block_limit.map_or(usual.block_limit, at_most_all_blocks);
         Translation { pool, mapping, filtering, block_limit }.checked(section).map(Some)
     }
 

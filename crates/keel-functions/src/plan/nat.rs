@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 use std::time::Duration;
 
-use keel_state::ShardId;
+use keel_state::{ShardId, Side};
 
 use super::check::{self, error};
 use super::pools::{PoolId, Pools};
@@ -207,7 +207,7 @@ impl NatPlan {
 
     /// Whether the block of an external port has a forward, so that no other flow may be given a port in it.
     pub fn is_for_forwards(&self, external: SocketAddrV4) -> bool {
-        self.reserved.has_any()
+        self.reserved.may_have(Side::Outside, *external.ip())
             && self.reserved.forwards_any(*external.ip(), self.logged_block_around(external.port()))
     }
 

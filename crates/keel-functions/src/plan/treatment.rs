@@ -18,12 +18,12 @@ impl Plan {
 
     #[inline(always)]
     pub(crate) fn timeouts_of(&self, flow: &Flow<impl Layout>) -> &IdleTimeouts {
-        if self.classes.timeouts_differ { self.timeouts_of_class(flow) } else { &self.timeouts }
+        if self.classes.timeouts_differ { self.timeouts_of_class(flow.subscriber()) } else { &self.timeouts }
     }
 
     #[inline(never)]
-    fn timeouts_of_class(&self, flow: &Flow<impl Layout>) -> &IdleTimeouts {
-        &self.class_of(flow.subscriber()).timeouts
+    fn timeouts_of_class(&self, subscriber: SubscriberId) -> &IdleTimeouts {
+        &self.class_of(subscriber).timeouts
     }
 
     /// The shard of the subscriber that has this address, if any has.

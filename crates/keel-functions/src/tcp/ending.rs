@@ -72,6 +72,12 @@ pub fn believe_rst(sender: &mut Peer, receiver: &mut Peer) {
     receiver.clear(ACTIVE_SINCE_RST);
 }
 
+/// All that [`note_segment`] does for an end's first FIN, if that comes in order and neither end is [`UNSETTLED`].
+#[inline(always)]
+pub fn note_fin_in_order(sender: &mut Peer) {
+    sender.set(FIN_SENT | ACTIVE_SINCE_RST);
+}
+
 /// Weighs any other segment that fits, before any number is moved for it. The `flight` is its sender's.
 #[inline]
 pub fn note_segment(
