@@ -8,4 +8,4 @@ mod start;
 
 pub use choice::{Server, State, Step, next_step};
 pub use roster::{Change, Position, Roster, Rosters, Seat};
-pub use start::{Answer, Disk, Objection, Return, objections, way_back};
+pub use start::{Answer, Disk, Objection, Return, Vouchable, objections, vouchable, way_back};

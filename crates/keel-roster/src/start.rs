@@ -4,6 +4,7 @@
 //! old as the disk. So the member also looks for any sign that etcd has left its list behind. journal/0054 has the fork that
 //! each objection prevents.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
@@ -88,6 +89,26 @@ pub fn way_back(seat: &Seat, own: &Disk, current: &Roster) -> Return {
         false if knows_all && own.member == seat.id => Return::WithDisk,
         false => Return::InNewSeat,
     }
+}
+
+/// What an operator may vouch for, so that etcd goes on without the servers that are away.
+pub struct Vouchable {
+    /// Where the log ends on each disk, by its server.
+    pub disks: BTreeMap<Ipv4Addr, Position>,
+    /// The servers on which that word may be given. One that returns meanwhile must hear of it, and may not know a learner.
+    pub voters: BTreeSet<Ipv4Addr>,
+}
+
+/// For the disks that are `present` and have a log. It is `None` unless they are a majority by the latest of them.
+pub fn vouchable(present: &[(Ipv4Addr, &Disk)]) -> Option<Vouchable> {
+    let rosters = present.iter().max_by_key(|(_, disk)| disk.position)?.1.rosters.as_ref()?;
+    let is_here =
+        |seat: &Seat| present.iter().any(|&(server, disk)| (server, disk.member) == (seat.server, seat.id));
+    let listed = present.iter().filter(|(server, _)| rosters.servers().contains(server));
+    (rosters.applied.has_majority(is_here) && rosters.logged.has_majority(is_here)).then(|| Vouchable {
+        disks: listed.map(|&(server, disk)| (server, disk.position)).collect(),
+        voters: rosters.applied.voters().filter(|it| is_here(it)).map(|it| it.server).collect(),
+    })
 }
 
 /// Why the member on the server `me` may not start from its `own` disk. With no log there, it would start empty in its old

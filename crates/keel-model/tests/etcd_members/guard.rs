@@ -2,7 +2,10 @@
 
 use std::net::Ipv4Addr;
 
-use keel_roster::{Answer, Disk, Objection, Position, Return, Roster, Rosters, Seat, objections, way_back};
+use keel_roster::{
+    Answer, Disk, Objection, Position, Return, Roster, Rosters, Seat, Vouchable, objections, vouchable,
+    way_back,
+};
 
 use crate::raft::{Change, Entry, Etcd, List, Place, SERVERS, Server};
 
@@ -29,6 +32,50 @@ pub enum Flaw {
     StartsBesideALeader,
     /// It starts although a majority runs.
     JoinsAMajority,
+    /// An operator vouches for a disk that was put back from a copy.
+    TakesAWrongWord,
+    /// A server that returns starts while the word stands that it is off.
+    BeliesTheWord,
+}
+
+/// An operator's word, as `keel resume-etcd` gives it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Word {
+    /// A set of places. They may return at any time, and be cut off from any guard.
+    off: u8,
+    /// Where the log ends on each disk that is vouched for.
+    disks: [Option<(u64, u64)>; SERVERS],
+    /// Where the command may run.
+    voters: [bool; SERVERS],
+}
+
+impl Word {
+    /// Once the command has ended.
+    pub const OVER: Self = Self { off: 0, disks: [None; SERVERS], voters: [false; SERVERS] };
+
+    /// Whether a server that it names would hear of it, on whichever of the others the command runs, and so wait.
+    pub fn holds_back(&self, etcd: &Etcd, me: Place, guide: Place) -> bool {
+        let asks =
+            |place: Place| [etcd.list(guide), etcd.last_list(guide)].iter().any(|it| it.0[place].is_some());
+        self.off & 1 << me != 0 && (0..SERVERS).filter(|&place| self.voters[place]).all(asks)
+    }
+}
+
+/// The word that the command would give while these servers are `off`.
+pub fn word(etcd: &Etcd, off: u8) -> Option<Word> {
+    let (is_off, servers) = (|place: Place| off & 1 << place != 0, etcd.servers.iter().enumerate());
+    if servers.clone().any(|(place, it)| it.acknowledged.is_some() || is_off(place) && it.runs) {
+        return None;
+    }
+    let logs = servers.filter(|&(place, it)| !is_off(place) && !it.log.is_empty());
+    let logs = Vec::from_iter(logs.map(|(place, _)| (address(place), disk(etcd, place))));
+    let Vouchable { disks, voters } =
+        vouchable(&Vec::from_iter(logs.iter().map(|(server, disk)| (*server, disk))))?;
+    Some(Word {
+        off,
+        disks: std::array::from_fn(|it| disks.get(&address(it)).map(|at| (at.term, at.index))),
+        voters: std::array::from_fn(|it| voters.contains(&address(it))),
+    })
 }
 
 fn address(place: Place) -> Ipv4Addr {
@@ -65,8 +112,8 @@ fn disk(etcd: &Etcd, place: Place) -> Disk {
 }
 
 /// Every server that the guard needs an answer from is taken to give one, and all the others may as well be off. A flaw hides
-/// something from the rule, or overrules it.
-fn may_start(etcd: &Etcd, me: Place, guide: Option<Place>, flaw: Option<Flaw>) -> bool {
+/// something from the rule, or overrules it. So does an operator's word that some are `off`.
+fn may_start(etcd: &Etcd, me: Place, guide: Option<Place>, off: u8, flaw: Option<Flaw>) -> bool {
     let log = &etcd.servers[me].log;
     let has_had = |list| (1..=log.len()).any(|end| List::after(etcd.founders, &log[..end]) == list);
     let votes =
@@ -74,6 +121,7 @@ fn may_start(etcd: &Etcd, me: Place, guide: Option<Place>, flaw: Option<Flaw>) -
     let answers: [_; SERVERS] = std::array::from_fn(|place| {
         let (server, mut disk) = (&etcd.servers[place], disk(etcd, place));
         match flaw {
+            _ if off & 1 << place != 0 => return Answer::Waits(Disk::default()),
             Some(Flaw::IgnoresLearners) if !votes(place) => return Answer::Waits(Disk::default()),
             Some(Flaw::IgnoresOthersLogs) => disk.position = Position::default(),
             Some(Flaw::ComparesListsByMembers) if !has_had(etcd.list(place)) => {}
@@ -105,7 +153,15 @@ fn may_start(etcd: &Etcd, me: Place, guide: Option<Place>, flaw: Option<Flaw>) -
 
 /// Whether the member may start from its disk.
 pub fn may_resume(etcd: &Etcd, me: Place, flaw: Option<Flaw>) -> bool {
-    !etcd.servers[me].runs && !etcd.servers[me].log.is_empty() && may_start(etcd, me, None, flaw)
+    !etcd.servers[me].runs && !etcd.servers[me].log.is_empty() && may_start(etcd, me, None, 0, flaw)
+}
+
+/// The same while a word stands, and these of the servers that it names are still `silent`.
+pub fn may_resume_on(word: Word, silent: u8, etcd: &Etcd, me: Place) -> bool {
+    let Position { term, index } = disk(etcd, me).position;
+    !etcd.servers[me].runs
+        && word.disks[me] == Some((term, index))
+        && may_start(etcd, me, None, word.off & silent, None)
 }
 
 /// The server once it has started empty, in the seat that it has by the word of `other`.
@@ -119,7 +175,7 @@ fn emptied(etcd: &Etcd, me: Place, other: Place, flaw: Option<Flaw>) -> Option<S
 /// The same, if it may do so to complete a majority beside its `guide`.
 pub fn completed(etcd: &Etcd, me: Place, guide: Place, flaw: Option<Flaw>) -> Option<Server> {
     let own = &etcd.servers[me];
-    let is_allowed = || !own.runs && own.log.is_empty() && may_start(etcd, me, Some(guide), flaw);
+    let is_allowed = || !own.runs && own.log.is_empty() && may_start(etcd, me, Some(guide), 0, flaw);
     emptied(etcd, me, guide, flaw).filter(|_| is_allowed())
 }
 

@@ -6,12 +6,13 @@ mod raft;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use self::guard::{Flaw, completed, joined, may_resume};
+use self::guard::{Flaw, Word, completed, joined, may_resume, may_resume_on, word};
 use self::raft::{Change, Etcd, List, Place, SERVERS, Server};
 
 const ONE_HISTORY: &str = "etcd has one history";
 const COMES_BACK: &str = "between changes, with every server on and its own disk, etcd comes back";
 const REMOVED_RETURN: &str = "two removed members are down, each with the other on its list";
+const RESUMED: &str = "a member that would wait may resume on an operator's word";
 const TWO_CARRY_ON: &str = "one of two voters may resume beside the other";
 
 #[derive(Clone, Copy)]
@@ -20,6 +21,8 @@ struct Search {
     /// The most in any log, and the highest term. Servers stop, start and are cut off without limit.
     entries: usize,
     terms: u8,
+    /// Whether `keel resume-etcd` may be run, once.
+    has_operator: bool,
     flaw: Option<Flaw>,
 }
 
@@ -27,6 +30,7 @@ struct Search {
 struct State {
     etcd: Etcd,
     old_disk: OldDisk,
+    word: Option<Word>,
 }
 
 /// One disk goes back, once.
@@ -34,7 +38,8 @@ struct State {
 enum OldDisk {
     NotCopied,
     Copied(Place, Server),
-    WentBack,
+    /// With its server, until that has been sent the log again, if the search has an operator. None vouches for that disk.
+    WentBack(Option<Place>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,6 +59,9 @@ enum Step {
     /// Its disk becomes the copy, or with none an empty one.
     GoBack(Place),
     Resume(Place),
+    /// The operator says that this set of servers is off.
+    Vouch(u8),
+    EndWord,
     Join {
         place: Place,
         leader: Place,
@@ -70,19 +78,30 @@ impl Model for Search {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { etcd: Etcd::new(self.founders), old_disk: OldDisk::NotCopied }]
+        vec![State { etcd: Etcd::new(self.founders), old_disk: OldDisk::NotCopied, word: None }]
     }
 
-    fn actions(&self, State { etcd, .. }: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, state @ State { etcd, .. }: &State, steps: &mut Vec<Step>) {
+        steps
+            .extend((1..1 << SERVERS).filter(|_| self.has_operator && state.word.is_none()).map(Step::Vouch));
+        steps.extend(state.word.is_some_and(|it| it != Word::OVER).then_some(Step::EndWord));
+        let heeded = state.word.filter(|_| self.flaw != Some(Flaw::BeliesTheWord));
+        let is_free = |place, guide| !heeded.is_some_and(|word| word.holds_back(etcd, place, guide));
         for (place, server) in etcd.servers.iter().enumerate() {
             let others = || (0..SERVERS).filter(move |&other| other != place);
             if !server.runs {
-                steps.extend(may_resume(etcd, place, self.flaw).then_some(Step::Resume(place)));
+                let may_start = may_resume(etcd, place, self.flaw) && is_free(place, place)
+                    || state.resumes_on_word(place);
+                steps.extend(may_start.then_some(Step::Resume(place)));
                 steps.push(Step::GoBack(place));
                 continue;
             }
             steps.extend([Step::Stop(place), Step::CopyDisk(place)]);
-            steps.extend(others().map(|other| Step::Complete { place: other, guide: place }));
+            steps.extend(
+                others()
+                    .filter(|&other| is_free(other, place))
+                    .map(|other| Step::Complete { place: other, guide: place }),
+            );
             let has_room = server.log.len() < self.entries;
             let wins = |&voters: &u8| {
                 has_room && etcd.election(place, voters).is_some_and(|term| term <= self.terms)
@@ -109,7 +128,21 @@ impl Model for Search {
         match step {
             Step::Elect { candidate, voters } => etcd.elect(candidate, voters)?,
             Step::Propose(leader, change) => etcd.propose(leader, change)?,
-            Step::Replicate { leader, to } => etcd.replicate(leader, to)?,
+            Step::Replicate { leader, to } => {
+                etcd.replicate(leader, to)?;
+                if state.old_disk == OldDisk::WentBack(Some(to))
+                    && etcd.servers[to].log.starts_with(&etcd.committed)
+                {
+                    state.old_disk = OldDisk::WentBack(None);
+                }
+            }
+            Step::EndWord => state.word = Some(Word::OVER),
+            Step::Vouch(off) => {
+                let is_old = |place: Place| off & 1 << place == 0 && !etcd.servers[place].log.is_empty();
+                let is_wrong = matches!(state.old_disk, OldDisk::WentBack(Some(place)) if is_old(place));
+                state.word =
+                    Some(word(etcd, off).filter(|_| !is_wrong || self.flaw == Some(Flaw::TakesAWrongWord))?);
+            }
             Step::Resign(place) => etcd.servers[place].acknowledged = None,
             Step::Stop(place) => (etcd.servers[place].runs, etcd.servers[place].acknowledged) = (false, None),
             Step::CopyDisk(place) if state.old_disk == OldDisk::NotCopied => {
@@ -118,7 +151,8 @@ impl Model for Search {
             }
             Step::CopyDisk(_) => return None,
             Step::GoBack(place) => {
-                etcd.servers[place] = match std::mem::replace(&mut state.old_disk, OldDisk::WentBack) {
+                let went_back = OldDisk::WentBack(self.has_operator.then_some(place));
+                etcd.servers[place] = match std::mem::replace(&mut state.old_disk, went_back) {
                     OldDisk::NotCopied => Server::default(),
                     OldDisk::Copied(of, copy) if of == place => copy,
                     _ => return None,
@@ -152,6 +186,9 @@ impl Model for Search {
                 removed()
                     .any(|one| removed().any(|other| one != other && lists(one, other) && lists(other, one)))
             }),
+            Property::<Self>::sometimes(RESUMED, |_, state| {
+                (0..SERVERS).any(|it| state.resumes_on_word(it) && !may_resume(&state.etcd, it, None))
+            }),
             Property::<Self>::sometimes(TWO_CARRY_ON, |search, State { etcd, .. }| {
                 let pair =
                     |me| etcd.list(me).0.iter().flatten().count() == 2 && may_resume(etcd, me, search.flaw);
@@ -159,6 +196,13 @@ impl Model for Search {
                     .any(|me| pair(me) && etcd.list(me).voters().any(|other| etcd.servers[other].runs))
             }),
         ]
+    }
+}
+
+impl State {
+    fn resumes_on_word(&self, place: Place) -> bool {
+        let with = |word| (1..1 << SERVERS).any(|silent| may_resume_on(word, silent, &self.etcd, place));
+        self.word.is_some_and(with)
     }
 }
 
@@ -184,7 +228,11 @@ fn comes_back(mut etcd: Etcd) -> bool {
 
 impl Search {
     fn new(founders: usize, entries: usize, terms: u8) -> Self {
-        Self { founders, entries, terms, flaw: None }
+        Self { founders, entries, terms, has_operator: false, flaw: None }
+    }
+
+    fn with_operator(self) -> Self {
+        Self { has_operator: true, ..self }
     }
 
     fn forks_with(self, flaw: Flaw) {
@@ -262,6 +310,21 @@ fn two_disks_that_go_back_together_look_like_a_loss_of_power() {
     assert_eq!(gone_back.etcd.servers, blackout.etcd.servers);
     let forks = |state| take(state, &[Resume(0), Resume(1), elect, to(1)]).unwrap().etcd.has_forked;
     assert_eq!([blackout, gone_back].map(forks), [false, true]);
+}
+
+#[test]
+fn an_operator_may_resume_it_from_a_majority_of_disks_unless_one_of_those_is_old() {
+    let search = Search::new(3, 2, 2).with_operator();
+    search.holds(&[RESUMED]);
+    [Flaw::TakesAWrongWord, Flaw::BeliesTheWord].into_iter().for_each(|flaw| search.forks_with(flaw));
+}
+
+#[test]
+#[ignore = "takes minutes; see `make model`"]
+fn so_one_may_while_its_members_change() {
+    for (founders, entries, terms) in [(3, 3, 2), (2, 4, 2), (4, 2, 2)] {
+        Search::new(founders, entries, terms).with_operator().holds(&[RESUMED]);
+    }
 }
 
 #[test]

@@ -85,7 +85,7 @@ impl ResumeEtcd {
         ensure!(
             word.off.iter().all(|server| self.off.iter().any(|name| is_named(server, name)))
                 && self.off.iter().all(|name| word.off.iter().any(|server| is_named(server, name)))
-                && word.disks.contains_key(&host.node.address),
+                && word.voters.contains(&host.node.address),
             "nothing was changed; {}",
             way_on(host, &word)
         );
@@ -111,7 +111,7 @@ fn way_on(host: &EtcdHost, word: &Word) -> String {
          sure that it is switched off and run `keel resume-etcd --off {}` on {}",
         names(host, &word.off, ", "),
         names(host, &word.off, " --off "),
-        names(host, word.disks.keys(), " or "),
+        names(host, &word.voters, " or "),
     )
 }
 

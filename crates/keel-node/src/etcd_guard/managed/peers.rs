@@ -229,6 +229,12 @@ impl ChangingPeers {
         {
             bail!("{} was to found a new etcd in place of this one; {SEE}", self.host.name_of(heir));
         }
+        // Those that heed the word take this server for off, and one of them could elect it from a disk that nobody has vouched for.
+        let mut words = reports.given.values().filter_map(|it| it.word.as_ref());
+        ensure!(
+            !words.any(|word| word.off.contains(&self.host.node.address)),
+            "`keel resume-etcd` is starting etcd without this server"
+        );
         let answer = |server: &Ipv4Addr| {
             let presence =
                 servers(member).zip(roll).find(|(it, _)| it == server).map(|(_, presence)| presence);

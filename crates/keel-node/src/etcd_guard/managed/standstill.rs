@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
 use anyhow::{Result, bail, ensure};
-use keel_roster::{Rosters, Seat};
+use keel_roster::{Rosters, Vouchable, vouchable};
 
 use super::peers::SEE;
 use super::report::{self, Activity, Report, Reports};
@@ -66,21 +66,18 @@ impl Survey {
                 "the node on {name} has seen writes that no disk here has, so one of those is old; {SEE}"
             );
         }
-        let is_here =
-            |seat: &Seat| logs.iter().any(|(at, it, _)| (*at, it.disk.member) == (seat.server, seat.id));
-        ensure!(
-            rosters.applied.has_majority(is_here) && rosters.logged.has_majority(is_here),
-            "too few members are here with their disks to know its latest writes; {SEE}"
-        );
-        let disks = logs.iter().filter(|(at, ..)| rosters.servers().contains(at));
-        let disks = disks.map(|(at, it, _)| (*at, it.disk.position)).collect();
-        Ok(Some(Word { etcd_id: latest.etcd_id, off: self.silent.clone(), disks }))
+        let Some(Vouchable { disks, voters }) =
+            vouchable(&Vec::from_iter(logs.iter().map(|&(server, it, _)| (server, &it.disk))))
+        else {
+            bail!("too few members are here with their disks to know its latest writes; {SEE}");
+        };
+        Ok(Some(Word { etcd_id: latest.etcd_id, off: self.silent.clone(), disks, voters }))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use keel_roster::{Disk, Position, Roster};
+    use keel_roster::{Disk, Position, Roster, Seat};
 
     use super::*;
     use crate::last_run::Seen;

@@ -21,6 +21,9 @@ pub(crate) struct Word {
     pub off: BTreeSet<Ipv4Addr>,
     /// Where the log ends on each disk that is vouched for. A guard with any other goes on waiting.
     pub disks: BTreeMap<Ipv4Addr, Position>,
+    /// Where it [may be given](keel_roster::Vouchable::voters). Only the command needs that.
+    #[serde(skip)]
+    pub voters: BTreeSet<Ipv4Addr>,
 }
 
 /// The word stands until this is dropped, or its process ends.
@@ -69,7 +72,8 @@ mod tests {
     #[test]
     fn a_word_ends_with_its_command_and_covers_only_the_disks_that_were_seen() {
         let (folder, server, seen) = (tempfile::tempdir().unwrap(), 1.into(), Position { term: 2, index: 9 });
-        let word = Word { etcd_id: 7, off: [2.into()].into(), disks: [(server, seen)].into() };
+        let word =
+            Word { etcd_id: 7, off: [2.into()].into(), disks: [(server, seen)].into(), voters: [].into() };
         assert!(word.covers(server, 7, seen) && !word.covers(server, 8, seen));
         assert!(!word.covers(server, 7, Position { index: 8, ..seen }) && !word.covers(3.into(), 7, seen));
 
