@@ -12,7 +12,7 @@ use super::{Lane, Place, Wire};
 use crate::frame::{self, Packet, Tag, flag};
 use crate::scenario::STRANGERS;
 use crate::workload::HostileKind;
-use crate::{Division, MILLISECOND, Nanos, SECOND, Scenario, Side, nanos};
+use crate::{Division, MILLISECOND, Nanos, SECOND, Scenario, ShardOf, Side, nanos};
 
 /// How long after its timeout a flow's packet is sent again.
 const EXPIRED_FOR: Range<Nanos> = 2 * SECOND..10 * SECOND;
@@ -21,6 +21,9 @@ const REMEMBER_EVERY: Nanos = MILLISECOND / 2;
 /// An external address that loses packets for this long, and never goes as long without, may be in an outage of its shard. That is
 /// half of the shortest after which a middlebox gives its flows a whole timeout again.
 const OUTAGE: Nanos = 500 * MILLISECOND;
+/// A lane on another machine than a shard's sends an address too little to show that. So a shard's losses count together too, if
+/// they are this close. Those that are only stray then add up to nothing.
+const CLOSE_IN_SHARD: Nanos = 50 * MILLISECOND;
 /// Shorter runs of losses add up, unless this many times their length passes between them.
 const FORGOTTEN_AFTER: Nanos = 4;
 /// How long after its last loss such an outage may be taken to end.
@@ -46,12 +49,32 @@ struct Losses {
     outage_until: Option<Nanos>,
 }
 
+impl Losses {
+    /// One that begins `within` so long of the last belongs to the same run.
+    fn note(&mut self, span: Range<Nanos>, within: Nanos) {
+        let Self { run, carried, outage_until } = self;
+        if span.start < run.end + within {
+            run.end = run.end.max(span.end);
+        } else {
+            let so_far = (*carried + run.end - run.start).min(OUTAGE);
+            let is_forgotten = span.start - run.end >= FORGOTTEN_AFTER * so_far;
+            (*run, *carried) = (span, if is_forgotten { 0 } else { so_far });
+        }
+        if *carried + run.end - run.start >= OUTAGE {
+            *outage_until = Some(run.end + OUTAGE_ENDS_WITHIN);
+        }
+    }
+}
+
 pub(super) struct Hostility {
     attacks: Vec<Attack>,
     /// When each timed out, after how long a silence, and an inbound packet of it. Oldest first.
     expired: VecDeque<(Nanos, Nanos, Packet)>,
     /// By external address.
     losses: HashMap<u32, Losses>,
+    /// These two only if the subscribers are divided among machines.
+    losses_of_shards: HashMap<usize, Losses>,
+    shard_of: Option<ShardOf>,
     /// If the pool is divided among the parts, this part's addresses. Strangers keep to them, and the other parts' to
     /// theirs, or nearly every one of their packets would need a bundle to itself.
     own_pool: Vec<u32>,
@@ -76,7 +99,14 @@ impl Hostility {
                 Attack { kind: hostile.kind, stream, until, per_s, sent: 0 }
             });
         let own_pool = division.map_or_else(Vec::new, |division| division.pool_of(place.part, scenario));
-        Self { attacks: attacks.collect(), expired: VecDeque::new(), losses: HashMap::new(), own_pool }
+        Self {
+            attacks: attacks.collect(),
+            expired: VecDeque::new(),
+            losses: HashMap::new(),
+            losses_of_shards: HashMap::new(),
+            shard_of: division.map(|it| it.shard_of.clone()),
+            own_pool,
+        }
     }
 
     pub fn flood_per_s(&self) -> f64 {
@@ -90,22 +120,21 @@ impl Hostility {
     /// Takes note that a packet of a live flow was lost, or that the generator sent nothing for all of `span` though one was due.
     /// The generator is the routers too, and the middlebox may rightly take their silence for an outage.
     pub fn note_loss(&mut self, flow: &Flow, span: Range<Nanos>) {
-        let Losses { run, carried, outage_until } = self.losses.entry(flow.external.0).or_default();
-        if span.start < run.end + OUTAGE {
-            run.end = run.end.max(span.end);
-        } else {
-            let so_far = (*carried + run.end - run.start).min(OUTAGE);
-            let is_forgotten = span.start - run.end >= FORGOTTEN_AFTER * so_far;
-            (*run, *carried) = (span, if is_forgotten { 0 } else { so_far });
+        if let Some(shard) = self.shard_of(flow.external.0) {
+            self.losses_of_shards.entry(shard).or_default().note(span.clone(), CLOSE_IN_SHARD);
         }
-        if *carried + run.end - run.start >= OUTAGE {
-            *outage_until = Some(run.end + OUTAGE_ENDS_WITHIN);
-        }
+        self.losses.entry(flow.external.0).or_default().note(span, OUTAGE);
+    }
+
+    fn shard_of(&self, external: u32) -> Option<usize> {
+        self.shard_of.as_ref()?(Side::Outside, external.into())
     }
 
     /// Whether the shard of an external address may still owe a `timeout` to its flows, for an outage.
     fn is_in_grace(&self, address: u32, timeout: Nanos, at: Nanos) -> bool {
-        let outage_until = self.losses.get(&address).and_then(|losses| losses.outage_until);
+        let of_shard = self.shard_of(address).and_then(|shard| self.losses_of_shards.get(&shard));
+        let outage_until =
+            self.losses.get(&address).into_iter().chain(of_shard).filter_map(|it| it.outage_until).max();
         outage_until.is_some_and(|until| at < until + timeout + EXPIRED_FOR.start)
     }
 

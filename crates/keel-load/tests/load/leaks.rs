@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::slice::from_ref;
 
 use keel_load::frame::End;
-use keel_load::{Breaches, nanos};
+use keel_load::{Breaches, Division, nanos};
 
 use crate::nat::Refusal;
 use crate::parsed::{Flaw, Parsed};
@@ -48,11 +48,18 @@ const EXPIRED_FOR_LONG: &str = "hostile = [{ kind = 'expired', per_s = 100 }]\np
 /// How many packets leak through a NAT that forwards nothing in these `breaks`, and gives its flows a timeout again after the last.
 /// Meanwhile the generator does not run in its `stall`.
 fn leaks_after(breaks: &[Range<f64>], stall: Range<f64>) -> u64 {
-    let (began, ended) = (nanos(5.0), nanos(breaks.last().map_or(stall.end, |last| last.end)));
-    let (mut rig, mut is_over) = (Rig::new(EXPIRED_FOR_LONG), false);
+    let mut rig = Rig::new(EXPIRED_FOR_LONG);
     rig.stall = stall;
+    leaks_in(&rig, breaks, |_| false)
+}
+
+/// The same on any rig. The NAT also drops the frames that are `strays`.
+fn leaks_in(rig: &Rig, breaks: &[Range<f64>], mut strays: impl FnMut(&Frame) -> bool) -> u64 {
+    let (began, ended) = (nanos(5.0), nanos(breaks.last().map_or(rig.stall.end, |last| last.end)));
+    let mut is_over = false;
     let outcome = rig.play(|nat, frame| {
-        if breaks.iter().any(|seconds| frame.is_in(seconds.clone())) {
+        nat.ports_on_address = if rig.division.is_some() { 4 } else { nat.ports_on_address };
+        if breaks.iter().any(|seconds| frame.is_in(seconds.clone())) || strays(&frame) {
             return None;
         }
         if frame.at >= ended && !std::mem::replace(&mut is_over, true) {
@@ -70,6 +77,21 @@ fn leaks_after(breaks: &[Range<f64>], stall: Range<f64>) -> u64 {
 fn a_stall_of_the_generator_may_be_an_outage_to_the_middlebox() {
     assert_eq!(leaks_after(&[], 5.0..6.2), 0);
     assert!(leaks_after(&[], 5.0..5.2) > 0);
+}
+
+/// As a witness on another machine sees it: the shard has many addresses, and the lane sends each a packet now and then.
+#[test]
+fn an_outage_counts_for_every_address_of_its_shard_and_stray_losses_for_none() {
+    let mut rig = Rig::new(&format!("subscribers = 2000\naddresses = 2000\n{EXPIRED_FOR_LONG}"));
+    let shard_of = std::sync::Arc::new(|_, _| Some(0));
+    rig.division = Some(Division { parts: 1, homes: vec![0], shard_of, witness_share: 1.0 });
+    assert_eq!(leaks_in(&rig, from_ref(&(5.0..7.0)), |_| false), 0);
+    let mut frames = 0;
+    let strays = |_: &Frame| {
+        frames += 1;
+        frames % 300 == 0
+    };
+    assert!(leaks_in(&rig, from_ref(&(5.0..5.2)), strays) > 0);
 }
 
 #[test]

@@ -37,6 +37,7 @@ pub struct Nat {
     pub externals: HashMap<(bool, End), End>,
     pub flows: BTreeMap<FlowKey, Flow>,
     pub refusals: BTreeMap<Refusal, u64>,
+    pub ports_on_address: u32,
     insides: HashMap<(bool, End), End>,
     first_address: u32,
     timeouts: Timeouts,
@@ -49,6 +50,7 @@ impl Nat {
             externals: HashMap::new(),
             flows: BTreeMap::new(),
             refusals: BTreeMap::new(),
+            ports_on_address: 64_512,
             insides: HashMap::new(),
             first_address: scenario.pool.start,
             timeouts: scenario.workload.timeouts,
@@ -115,7 +117,10 @@ impl Nat {
     fn map(&mut self, tcp: bool, inside: End) -> End {
         let given = self.insides.len() as u32;
         *self.externals.entry((tcp, inside)).or_insert_with(|| {
-            let external = (self.first_address + given / 64_512, 1024 + (given % 64_512) as u16);
+            let external = (
+                self.first_address + given / self.ports_on_address,
+                1024 + (given % self.ports_on_address) as u16,
+            );
             self.insides.insert((tcp, external), inside);
             external
         })
