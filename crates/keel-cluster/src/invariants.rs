@@ -56,6 +56,7 @@ pub(crate) fn check_rewrite(
         old.listed().all(|member| new.lists(member) || members.has_ended(member)),
         "a copy is kept until the shard is protected without it (rule 15)",
     );
+    check(new.keeps_unlisted || !old.keeps_unlisted, "so is one that no entry lists (rule 15)");
     let this = (old.epoch, old.holders().collect());
     let mut epochs = old.past.iter().map(|past| (past.epoch, past.holders.clone())).chain([this]);
     check(

@@ -20,6 +20,8 @@ pub struct Bounds {
     pub enlists: bool,
     /// Whether it may enlist a node that the entry does not list.
     pub enlists_any: bool,
+    /// Such a node, if one has been enlisted and filled before the search begins. Whatever was proposed before that may still land.
+    pub first_enlisted: Option<usize>,
     /// A node at which every packet arrives, and is parked unless that node owns the shard. Otherwise they arrive at an owner.
     pub parks_at: Option<usize>,
     /// How many records the tables hold: at first, in the resize that has just begun, and by the reconcilers' policy. Without

@@ -15,6 +15,7 @@ const PAIR: Bounds = Bounds {
     kept_copies_wake: true,
     enlists: false,
     enlists_any: false,
+    first_enlisted: None,
     parks_at: None,
     sizes: None,
     budget: ONE_EACH,
@@ -33,6 +34,9 @@ const ENLISTING_ZONE: Bounds = Bounds { enlists: true, zones: &["a", "b", "a"], 
 /// The shard is short of a copy, or of a zone, and has never had the node that would mend that.
 const ENLISTING_ANY: Bounds = Bounds { enlists_any: true, copies: 3, ..PAIR };
 const ENLISTING_ANY_ZONE: Bounds = Bounds { enlists_any: true, zones: &["a", "a", "b"], ..PAIR };
+/// Node 2 has been enlisted, and the next entry may name node 3 in its place.
+const ENLISTED: Bounds = Bounds { nodes: 4, first_enlisted: Some(2), copies: 3, ..PAIR };
+const ENLISTED_ZONE: Bounds = Bounds { copies: 2, zones: &["a", "a", "b", "b"], ..ENLISTED };
 /// A resize has just begun.
 const LARGER: Bounds = Bounds { sizes: Some([1, 2, 2]), ..PAIR };
 const SMALLER: Bounds = Bounds { sizes: Some([3, 2, 2]), ..PAIR };
@@ -210,6 +214,21 @@ fn a_node_that_the_shard_never_had_is_enlisted_around_a_rewrite() {
 }
 
 #[test]
+fn an_enlisted_copy_that_the_next_entry_leaves_out_still_outlives_both_holders() {
+    for cluster in [ENLISTED, ENLISTED_ZONE] {
+        holds(cluster, Budget { packets: 0, ..ONE_EACH }, &[Refilled]);
+    }
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn an_enlisted_copy_that_the_next_entry_leaves_out_misses_a_packet() {
+    for cluster in [ENLISTED, ENLISTED_ZONE] {
+        holds(cluster, ONE_EACH, &[Takeover, Refilled]);
+    }
+}
+
+#[test]
 fn a_handover_with_three_copies() {
     holds(TRIO_HANDOVER, BAD_NETWORK, &[Handover, OverdueHandover, Undone]);
 }
@@ -335,6 +354,14 @@ mod cut_short {
     #[ignore = "a larger search"]
     fn a_copy_in_a_second_zone_is_enlisted_between_two_rewrites() {
         holds_within(10_000_000, ENLISTING_ZONE, TWO_REWRITES, &[Enlisted, Readmitted, Recovered]);
+    }
+
+    #[test]
+    #[ignore = "a larger search"]
+    fn an_enlisted_copy_is_left_out_of_two_rewrites() {
+        for cluster in [ENLISTED, ENLISTED_ZONE] {
+            holds_within(3_000_000, cluster, TWO_REWRITES, &[Takeover, Recovered, Fetched]);
+        }
     }
 
     #[test]

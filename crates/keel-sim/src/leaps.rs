@@ -37,6 +37,7 @@ impl World {
                 home: None,
                 awaits_kept: false,
                 may_enlist: false,
+                keeps_unlisted: false,
                 policy: 0,
             });
         }

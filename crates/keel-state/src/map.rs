@@ -98,6 +98,10 @@ pub struct Entry {
     /// The longest that any of its ports may be resting for, in seconds. It outlasts a policy that has lowered that (rule 11).
     #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
     pub rest_s: u32,
+    /// A node that it does not list may have been enlisted since the shard was last protected. Its writer cannot know, so such a
+    /// node keeps its copy, the log is retained for it, and it is asked before the shard starts afresh (rules 11 to 13).
+    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
+    pub keeps_unlisted: bool,
 }
 
 /// Each shard's worker, by the newest entries that it has been shown. One thread writes it, and any may read it.

@@ -87,7 +87,7 @@ impl Control {
 
 /// How many members its entries may name, so that a heartbeat fits in one datagram, also if it `has_stranded` shards.
 pub(super) fn members_in_heartbeat(has_stranded: bool) -> usize {
-    if has_stranded { 28 } else { 32 }
+    if has_stranded { 26 } else { 32 }
 }
 
 /// The pages go round for ever.

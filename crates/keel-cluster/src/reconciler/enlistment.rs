@@ -4,13 +4,15 @@
 //! waiting for the answer. Only a new epoch ends an enlistment, so one is always proposed: with the copy as a backup, or without it.
 //!
 //! While etcd is down it does the same with any other node. The entry does not foresee that, so such a node is not waited for: it is
-//! asked, if it is in contact, before the shard starts afresh.
+//! asked, if it is in contact, before the shard starts afresh. The writer of the next entry may not know of it, so that
+//! [keeps every such copy](Entry::keeps_unlisted) without naming it.
 
 use std::time::Duration;
 
 use keel_state::{Cause, Entry, Epoch, Member, ShardId, Standing};
 
 use super::{Reconciler, all_complete};
+use crate::Registration;
 
 /// A copy that has not caught up is enlisted once it has been in reach for this long. Were etcd up, it would be a backup by then,
 /// and a fill that began sooner would only have to begin again.
@@ -44,26 +46,44 @@ impl Reconciler<'_> {
         self.map.iter().filter_map(enlistment).collect()
     }
 
-    /// Whether nodes that `entry` does not foresee must say that they were not enlisted. Its owner could have told, but has ended.
-    pub(super) fn asks_all(&self, entry: &Entry) -> bool {
-        self.enlists_any && self.members.has_ended(entry.owner) && self.is_short_or_in_one_zone(entry)
+    /// Whether the owner in `entry` may have enlisted a node that it does not list. A cluster that has only one zone has none to enlist for that.
+    pub(super) fn may_have_enlisted_any(&self, entry: &Entry) -> bool {
+        let is_elsewhere = |node: &Registration| !self.members.share_zone(node.member.node, entry.owner.node);
+        self.enlists_any
+            && self.is_short_or_in_one_zone(entry)
+            && (entry.holders().count() < self.settings.copies || self.members.all().any(is_elsewhere))
     }
 
-    /// Whether this node is one of those, and was not. A kept copy that the entry awaits in vain says so too.
+    /// Whether nodes that `entry` does not foresee must say that they have no copy. An owner that still runs has enlisted nobody
+    /// if it cannot lead, but an earlier one may have.
+    fn asks_all(&self, entry: &Entry) -> bool {
+        entry.keeps_unlisted
+            || self.enlists_any && self.members.has_ended(entry.owner) && self.is_short_or_in_one_zone(entry)
+    }
+
+    /// Whether this node is one of those, and has none that could serve. A kept copy that the entry awaits in vain says so too.
     pub(super) fn was_not_enlisted(&self, shard: ShardId, entry: &Entry) -> bool {
-        self.asks_all(entry)
-            && !matches!(self.standing(shard, entry), Some(Standing::Filling | Standing::Complete))
-            && (!entry.lists(self.me) || entry.awaits_in_vain(|member| self.members.has_ended(member)))
+        let has_no_copy = || match entry.lists(self.me) {
+            true => {
+                entry.awaits_in_vain(|member| self.members.has_ended(member))
+                    && !matches!(self.standing(shard, entry), Some(Standing::Filling | Standing::Complete))
+            }
+            // One of an earlier epoch counts, since the worker may be about to keep that copy.
+            false => self.reports[shard.index()]
+                .is_none_or(|it| matches!(it.standing, Standing::Bystander | Standing::LogOnly)),
+        };
+        // An owner that can lead may yet enlist it. A kept copy says that it is stranded only if the owner cannot.
+        let is_vacant = || {
+            let mut witnesses = entry.kept().filter(|&it| it != self.me && !self.members.has_ended(it));
+            self.cannot_lead(shard, entry, entry.owner)
+                || witnesses.any(|it| self.cannot_lead(shard, entry, it))
+        };
+        self.asks_all(entry) && has_no_copy() && is_vacant()
     }
 
-    /// Whether one of the `asked` is in contact, and has yet to say so. One that is silent may have been dead for weeks.
-    pub(super) fn awaits_answer(
-        &self,
-        shard: ShardId,
-        entry: &Entry,
-        asked: impl Fn(Member) -> bool,
-    ) -> bool {
-        let mut others = self.members.iter().map(|node| node.member).filter(|&it| it != self.me && asked(it));
+    /// Whether a node in contact has yet to say so. One that is silent may have been dead for weeks.
+    pub(super) fn awaits_answer(&self, shard: ShardId, entry: &Entry) -> bool {
+        let mut others = self.members.iter().map(|node| node.member).filter(|&it| it != self.me);
         self.asks_all(entry)
             && others.any(|it| self.health(it).in_contact() && !self.cannot_lead(shard, entry, it))
     }

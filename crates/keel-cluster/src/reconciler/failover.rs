@@ -34,11 +34,9 @@ impl Reconciler<'_> {
         // over to find that out.
         let is_enlisted = self.standing(shard, entry) == Some(Standing::Complete);
         let in_contact = || entry.holders().filter(|&holder| self.health(holder).in_contact());
-        // Its entry might not list a node that was enlisted, which would then give its copy up.
         let may_find_out = || {
             entry.holders().all(|holder| self.members.has_ended(holder))
                 && self.founder(shard, entry).is_none()
-                && !self.awaits_answer(shard, entry, |member| !entry.lists(member))
         };
         let can_ask = in_contact().next().is_some() || may_find_out();
         let backups_agree =
@@ -131,6 +129,7 @@ impl Reconciler<'_> {
         let lacks_table = |&it: &Member| !self.members.has_ended(it) && self.cannot_lead(shard, entry, it);
         entry.backups.iter().any(lacks_table).then(|| Entry {
             past: entry.past_with_this_epoch(|member| self.members.has_ended(member)),
+            keeps_unlisted: entry.keeps_unlisted || self.may_have_enlisted_any(entry),
             ..self.next_entry(shard, entry, self.me, entry.backups.clone(), Cause::BackupFailed)
         })
     }
@@ -150,7 +149,7 @@ impl Reconciler<'_> {
     pub(super) fn is_lost(&self, shard: ShardId, entry: &Entry) -> bool {
         let has_no_listed_copy = entry.listed().all(|member| self.cannot_lead(shard, entry, member))
             || entry.awaits_in_vain(|member| self.members.has_ended(member));
-        has_no_listed_copy && !self.awaits_answer(shard, entry, |_| true)
+        has_no_listed_copy && !self.awaits_answer(shard, entry)
     }
 
     /// The node that starts a shard afresh whose kept copies can never serve. None of those takes over meanwhile: it would only
@@ -181,6 +180,7 @@ impl Reconciler<'_> {
             past: Vec::new(),
             awaits_kept: false,
             may_enlist: false,
+            keeps_unlisted: false,
             cause,
             losses,
             opens_at_ms,

@@ -86,6 +86,12 @@ impl Reconciler<'_> {
                     .or_else(|| self.let_kept_copies_go(shard, entry, complete).map(Step::Write))
                     .or_else(|| self.record_policy(shard, entry, complete).map(Step::Write))
                     .or_else(|| self.finish_resize(shard, entry).map(Step::Write)),
+                // It has no holder left to ask what it has missed (rule 14).
+                Some(Standing::Kept)
+                    if !entry.lists(self.me) && entry.holders().all(|it| self.members.has_ended(it)) =>
+                {
+                    Some(Step::Abandon(entry.epoch))
+                }
                 Some(Standing::Complete | Standing::Kept) => self.take_over(shard, entry).map(Step::Write),
                 Some(Standing::Recovering { awaited }) => {
                     self.waits_in_vain(entry, awaited).then_some(Step::Abandon(entry.epoch))
@@ -175,7 +181,8 @@ impl Reconciler<'_> {
     /// Once the shard is protected, an entry with the same holders and no past frees the kept copies' memory.
     fn let_kept_copies_go(&self, shard: ShardId, entry: &Entry, complete: u8) -> Option<Entry> {
         let is_handing_over = self.stopped[shard.index()].0 == entry.epoch;
-        (!entry.past.is_empty() && all_complete(entry, complete) && !is_handing_over)
+        let keeps_any = !entry.past.is_empty() || entry.keeps_unlisted && !self.may_have_enlisted_any(entry);
+        (keeps_any && all_complete(entry, complete) && !is_handing_over)
             .then(|| self.next_entry(shard, entry, self.me, entry.backups.clone(), Cause::Protected))
             // If they are awaited, the entry must say so, and whether they may still be enlisted, and that is all.
             .filter(|new| !(new.awaits_kept && entry.awaits_kept && new.may_enlist == entry.may_enlist))
@@ -259,6 +266,7 @@ impl Reconciler<'_> {
             epoch: old.epoch.next(),
             owner,
             backups,
+            keeps_unlisted: old.keeps_unlisted && !past.is_empty() || self.may_have_enlisted_any(old),
             past,
             awaits_kept,
             may_enlist: self.may_enlist(old, &holders),

@@ -25,6 +25,7 @@ pub struct Machinery {
     kept_copies_wake: bool,
     enlists: bool,
     enlists_any: bool,
+    first_enlisted: Option<usize>,
     parks_at: Option<usize>,
     recoveries: HashMap<recovery::Start, bool>,
 }
@@ -44,6 +45,7 @@ impl Machinery {
             kept_copies_wake: bounds.kept_copies_wake,
             enlists: bounds.enlists,
             enlists_any: bounds.enlists_any,
+            first_enlisted: bounds.first_enlisted,
             parks_at: bounds.parks_at,
             recoveries: HashMap::new(),
         }
@@ -119,7 +121,24 @@ impl World {
         }
         machinery.sabotage = sabotage;
         (0..bounds.nodes).for_each(|node| world.consult(node, machinery));
+        bounds.first_enlisted.inspect(|&node| world.enlist(node, machinery));
         world
+    }
+
+    fn enlist(&mut self, node: usize, machinery: &mut Machinery) {
+        let owner = self.entry().owner.node.index();
+        self.feed(node, Input::Adopt(*self.entry()), machinery);
+        self.feed(owner, Input::Enlist(member(node)), machinery);
+        for _ in 0..recovery::ROUNDS {
+            for (at, input) in
+                [(owner, Input::Timeout), (owner, Input::Maintenance), (node, Input::Maintenance)]
+            {
+                self.feed(at, input, machinery);
+                self.deliver_all(None, machinery);
+            }
+        }
+        assert!(self.has_enlisted_copy(), "node {node} was not filled");
+        (0..self.nodes.len()).for_each(|node| self.consult(node, machinery));
     }
 
     /// The newest entry.

@@ -15,7 +15,7 @@ use crate::{Budget, Violation};
 
 /// More than any recovery takes: rewrites, and rounds of timers within an epoch.
 const REWRITES: usize = 6;
-const ROUNDS: usize = 8;
+pub(super) const ROUNDS: usize = 8;
 
 /// All that a recovery depends on: the nodes, the newest entry, what has left, and who has crashed.
 pub type Start = (Vec<Interned<Node>>, Interned<Entry>, Trail, Option<usize>);
@@ -29,9 +29,21 @@ impl World {
             1 => vec![None],
             _ => Vec::new(),
         };
-        let must_survive_two = crashes.len() > 1 && self.has_enlisted_copy();
+        let enlisted = self.has_enlisted_copy().then(|| *self.entry());
+        // So must one that was enlisted at the start, with the log of any later holder, whichever entries have landed since.
+        let first = self.entries[0];
+        let has_other_holder = |entry: &Interned<Entry>| entry.holders().any(|it| !first.is_holder(it));
+        let earlier = machinery
+            .first_enlisted
+            .map(|_| first)
+            .filter(|_| self.entries[1..].iter().all(has_other_holder));
+        let is_whole = crashes.len() > 1;
         crashes.into_iter().all(|dead| self.recovers(dead, REWRITES, machinery))
-            && (!must_survive_two || self.without_holders(machinery).recovers(None, REWRITES, machinery))
+            && enlisted
+                .into_iter()
+                .chain(earlier)
+                .filter(|_| is_whole)
+                .all(|entry| self.without_holders(&entry, machinery).recovers(None, REWRITES, machinery))
     }
 
     /// Whether a kept copy says that it has everything. It must then outlive all the holders.
@@ -47,9 +59,9 @@ impl World {
         (0..self.nodes.len()).map(keel_state::testing::member).filter(|&it| !self.entry().lists(it))
     }
 
-    fn without_holders(&self, machinery: &mut Machinery) -> Self {
+    fn without_holders(&self, entry: &Entry, machinery: &mut Machinery) -> Self {
         let mut world = self.clone();
-        for old in self.entry().holders() {
+        for old in entry.holders() {
             let new = Member { incarnation: old.incarnation + 1, ..old };
             world.nodes[old.node.index()] = machinery.nodes.start(new);
         }
@@ -108,8 +120,9 @@ impl World {
                 let standing = node.report.map(|report| report.standing);
                 let is_gone =
                     |it: Member| Some(it.node.index()) == dead || self.nodes[it.node.index()].me != it;
+                let may_be_unlisted = machinery.enlists_any || machinery.first_enlisted.is_some();
                 let discharges = matches!(standing, Some(Standing::Owner { has_enlisted: true, .. }))
-                    && (entry.kept().any(is_gone) || machinery.enlists_any && self.unlisted().any(is_gone));
+                    && (entry.kept().any(is_gone) || may_be_unlisted && self.unlisted().any(is_gone));
                 match step {
                     Some(Step::Write(new))
                         if discharges || new.cause.is_failover() || new.cause == Cause::Afresh =>

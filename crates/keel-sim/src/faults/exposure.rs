@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use keel_state::{Format, Formats};
+use keel_state::{Entry, Format, Formats};
 use rayon::prelude::*;
 
 use super::Remedy;
@@ -198,6 +198,39 @@ fn any_node_that_returns_while_etcd_is_down_saves_every_flow() {
         assert_eq!(shards_lost(world), 0, "a shard started afresh");
         Ok(())
     });
+}
+
+/// The enlisted node stalls as etcd returns, so node 3 is named in its place. The holders end before that has been filled.
+#[test]
+fn it_does_so_even_if_an_entry_that_names_another_backup_lands_first() {
+    static LEFT_OUT: AtomicUsize = AtomicUsize::new(0);
+    check_in(NEWEST, 24, (4, 3, None), |world| {
+        let left_out = |world: &World| {
+            let lists = |entry: &Entry, node| entry.listed().any(|it| it.node.index() == node);
+            world.etcd.contents.entries.iter().flatten().filter(|it| lists(it, 3) && !lists(it, 2)).count()
+        };
+        world.wait_until_whole()?;
+        world.pause_for(3, Situation::Pause, 1700 * MILLISECOND);
+        world.enlist_third_node()?;
+        world.run_for(300 * MILLISECOND)?;
+        let wakes_at = world.now + 500 * MILLISECOND;
+        world.pause_for(2, Situation::Pause, wakes_at - world.now);
+        world.run_for(200 * MILLISECOND)?;
+        let before = world.etcd.contents.entries.clone();
+        world.etcd.down -= 1;
+        while world.etcd.contents.entries == before && world.now < wakes_at {
+            world.run_for(MILLISECOND / 10)?;
+        }
+        LEFT_OUT.fetch_add(left_out(world), Relaxed);
+        world.setup.chaos = true;
+        [0, 1].into_iter().for_each(|node| world.end(node));
+        world.run_for((wakes_at + 200 * MILLISECOND).saturating_sub(world.now))?;
+        [0, 1].into_iter().for_each(|node| world.start(node));
+        world.crash_and_recover(&[])?;
+        assert_eq!(shards_lost(world), 0, "a shard started afresh");
+        Ok(())
+    });
+    assert!(LEFT_OUT.load(Relaxed) > 0, "no seed has such a shard");
 }
 
 #[test]

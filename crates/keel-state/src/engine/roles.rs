@@ -111,6 +111,7 @@ impl<F: BurstFunction> Engine<F> {
             return self.visit_depot(now, id);
         }
         let shard = &mut self.shards[id.index()];
+        let was_unlisted = matches!(&shard.role, Role::Backup(backup) if backup.is_unlisted);
         let mut old = match std::mem::replace(&mut shard.role, Role::Bystander) {
             Role::Owner(mut owner) if entry.owner == self.me && follows_on && same_log => {
                 owner.set_time(now);
@@ -124,7 +125,7 @@ impl<F: BurstFunction> Engine<F> {
             Role::Bystander => None,
         };
         // Rule 12. A partial table is of no use to a new owner, and one that always begins again leaves one case to get right.
-        let is_kept = same_log && entry.lists(self.me);
+        let is_kept = same_log && (entry.lists(self.me) || was_unlisted && entry.keeps_unlisted);
         if let Some(replica) = old.as_mut().filter(|replica| !is_kept || !replica.is_complete()) {
             replica.discard_table(&mut *self.stores);
         }
@@ -134,7 +135,7 @@ impl<F: BurstFunction> Engine<F> {
         {
             replica.discard_table(&mut *self.stores);
         }
-        if entry.lists(self.me) {
+        if entry.lists(self.me) || old.as_ref().is_some_and(Replica::is_complete) {
             self.shards[id.index()].role = self.take_role(now, id, entry, old.filter(|_| is_kept));
         }
         self.review_size(id);
@@ -178,8 +179,8 @@ impl<F: BurstFunction> Engine<F> {
         }
     }
 
-    /// Throws away a table that can never serve, if the shard is still in `epoch`: a backup's that is partial, or that
-    /// of an owner which is still recovering. Messages that were on their way could otherwise change that after the node
+    /// Throws away a table that can never serve, if the shard is still in `epoch`: one that is partial, one that is unlisted and
+    /// not enlisted, or that of an owner which is still recovering. Messages that were on their way could otherwise change that after the node
     /// has said that nothing will (rule 11).
     pub fn abandon(&mut self, shard: ShardId, epoch: Epoch) {
         let shard = &mut self.shards[shard.index()];
@@ -247,7 +248,7 @@ impl<F: BurstFunction> Engine<F> {
         }
     }
 
-    /// For a node that `entry` lists, with whatever it has `kept`.
+    /// For a node that has a copy under `entry`, with whatever it has `kept`.
     fn take_role(
         &mut self,
         now: Time,

@@ -57,9 +57,15 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 kept.let_go();
             }
         }
+        // Nothing is known of such a copy, so it is awaited like one that the shard lacks. The rewrite that follows protection ends that.
+        if self.awaits_unlisted && self.is_protected() {
+            self.awaits_unlisted = self.log.retained_bytes() < self.retention_bound / 2;
+        }
         let followers = self.backups.iter().chain(&self.kept).filter(|follower| !follower.is_let_go);
         // `None` sorts first, so everything is retained for a copy whose place in the log is not known.
-        if let Some(everywhere) = followers.map(|follower| follower.acked).min().flatten() {
+        if let Some(everywhere) =
+            followers.map(|follower| follower.acked).min().flatten().filter(|_| !self.awaits_unlisted)
+        {
             self.log.forget(everywhere);
         }
         self.log_room = if self.log.retained_bytes() < self.retention_bound { log_bytes } else { 0 };

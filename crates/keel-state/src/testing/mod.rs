@@ -90,6 +90,7 @@ pub fn first_entry(holders: &[usize]) -> Entry {
         rest_s: 0,
         awaits_kept: false,
         may_enlist: false,
+        keeps_unlisted: false,
         policy: 0,
         sizing: None,
         worker: None,

@@ -552,3 +552,23 @@ fn a_copy_that_was_let_go_is_filled_again_when_it_is_enlisted() {
     story.adopt(&[2, 3], 3, &[2, 3]);
     assert_recovered(&mut story, 2);
 }
+
+/// Node 2 is enlisted though no entry lists it. The next was proposed without knowing that, by the owner or by its backup.
+#[test]
+fn an_unlisted_copy_outlasts_an_entry_that_names_another_and_saves_the_shard_with_that_ones_log() {
+    for holders in [&[0, 1, 3][..], &[1, 3]] {
+        let mut story = with_flows();
+        story.adopt(&[2], 1, &[]);
+        story.0.engines[0].enlist(story.0.now, SHARD, Epoch(1), member(2));
+        story.run(10_000);
+        assert_eq!(story.standing(2), Some(Standing::Complete));
+        story.1.push(Entry { keeps_unlisted: true, ..next_entry(&story.1[0], holders) });
+        story.0.down = Vec::from_iter((holders[0] == 1).then_some(0));
+        story.adopt(&[holders, &[2]].concat(), 2, &[]);
+        send(&mut story, holders[0], 0..100);
+        assert_eq!([2, 3].map(|node| story.standing(node)), [Some(Standing::Kept), Some(Standing::Filling)]);
+        story.0.down = vec![0, 1];
+        story.adopt(&[2, 3], 3, &[2, 3]);
+        assert_recovered(&mut story, 2);
+    }
+}
