@@ -46,6 +46,17 @@ pub(crate) struct Scope {
     pub protocol: u8,
 }
 
+/// Which records of counters a table can take.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Room {
+    /// An address's, unless it is full. The worker then counts on alone, as in format 15.
+    Vacancies,
+    /// An address's, for which each table has a slot to spare.
+    Spare,
+    /// Those of busy destinations too.
+    Ample,
+}
+
 /// The contents of an address's record.
 #[derive(Clone, Copy, PartialEq)]
 struct Counters {
@@ -153,16 +164,14 @@ impl Identifications {
     }
 
     /// The next number, which may begin a `run` of so many. One record is written, and is then kept for `lifetime` from now.
-    /// Only if `may_add` can that be a new one for a busy destination.
-    ///
-    /// While the table has no room for the record, the worker counts on alone.
+    /// The `room` says which may be a new one.
     pub fn next<L: Layout>(
         &mut self,
         state: &mut State<'_, L>,
         scope: Scope,
         run: u8,
         lifetime: Timeout,
-        may_add: bool,
+        room: Room,
     ) -> u16 {
         let (address, shard, now) = (scope.source, state.shard(), state.now());
         if let Some(reserved) = self.reserved(now, scope) {
@@ -185,13 +194,13 @@ impl Identifications {
         let is_too_fast = runs.passes(counter, run)
             && runs.passed_at[counter].is_some_and(|it| (0..SAFE_RUN_MS).contains(&now.millis_since(it)));
         let busy = runs.busy.get_or_insert_with(|| Busy::of(state, address));
-        if may_add && is_too_fast && busy.reserved(now, scope).is_none() {
+        if room == Room::Ample && is_too_fast && busy.reserved(now, scope).is_none() {
             busy.add(now, scope, runs.written.ends[counter].wrapping_add(offset));
             // The next to leave must end a run of its own.
             runs.passed_at[counter] = None;
         }
         busy.next(state, scope, run, lifetime)
-            .unwrap_or_else(|| Self::next_shared(runs, state, scope, run, lifetime))
+            .unwrap_or_else(|| Self::next_shared(runs, state, scope, run, lifetime, room))
     }
 
     fn next_shared<L: Layout>(
@@ -200,6 +209,7 @@ impl Identifications {
         scope: Scope,
         run: u8,
         lifetime: Timeout,
+        room: Room,
     ) -> u16 {
         let (mut record, now) = (record_for(scope.source, 0), state.now());
         let found = mapping::find(state, Side::Inside, &record);
@@ -222,7 +232,11 @@ impl Identifications {
         (runs.written_at, runs.written.deadline) = (now, now.after(lifetime));
         let Counters { secret, ends, deadline } = runs.written;
         (record.bytes, record.tcp, record.deadline) = (secret, transmute!(ends), deadline);
-        state.put(found.map(|(slot, _)| slot), &record);
+        let found = found.map(|(slot, _)| slot);
+        match room {
+            Room::Vacancies => state.put(found, &record),
+            Room::Spare | Room::Ample => state.put_even_if_full(found, &record),
+        };
         runs.next_at(place).take()
     }
 }

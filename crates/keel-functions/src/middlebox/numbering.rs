@@ -5,7 +5,7 @@ use keel_packet::{Headers, fragment, ipv4};
 use keel_state::Side;
 
 use super::{Middlebox, nat64};
-use crate::identification::{RUN, Scope};
+use crate::identification::{RUN, Room, Scope};
 use crate::{Flow, Layout, State};
 
 /// Paths carry so many bytes whole, so a packet that is no longer keeps its own too. An error cannot be given back the identification
@@ -70,11 +70,15 @@ impl<L: Layout> Middlebox<L> {
             .then(|| self.identify(state, Scope { source, destination, protocol }, run))
     }
 
-    /// The next identification of a scope, which may begin a `run` of so many. No counter takes the table's reserve from flows.
+    /// The next identification of a scope, which may begin a `run` of so many. No busy destination takes the table's reserve from flows.
     #[inline(never)]
     pub(super) fn identify(&mut self, state: &mut State<'_, L>, scope: Scope, run: u8) -> u16 {
         let free = self.free_for_flows(state);
-        let may_add = self.numbers_all() && free > 0 && self.plan.limits.table_reserve.limit(free).is_none();
-        self.identifications.next(state, scope, run, self.plan.timeouts.udp, may_add)
+        let room = match free > 0 && self.plan.limits.table_reserve.limit(free).is_none() {
+            _ if !self.numbers_all() => Room::Vacancies,
+            true => Room::Ample,
+            false => Room::Spare,
+        };
+        self.identifications.next(state, scope, run, self.plan.timeouts.udp, room)
     }
 }

@@ -158,7 +158,7 @@ fn only_a_counter_that_would_wrap_within_two_minutes_costs_more_records_and_they
 
 #[test]
 fn an_address_has_at_most_128_busy_destinations_and_they_leave_the_tables_reserve() {
-    for (settings, records) in [("", 1 + 128), ("flows.max = 200", 0), ("flows.max = 202", 1)] {
+    for (settings, records) in [("", 1 + 128), ("flows.max = 200", 1), ("flows.max = 202", 1)] {
         let mut rig = Rig::new(&format!("{settings}\n nat.port_block = 16"));
         let sent = Vec::from_iter((0..200).map(|n| large_udp(subscriber(n + 1, 5000), server(n))));
         sent.iter().for_each(|it| _ = rig.send(Inside, &edit_ip(it, |ip| ip.dont_fragment = true)).unwrap());

@@ -87,10 +87,9 @@ fn no_identification_repeats_among_the_flows_to_one_server_whoever_owns_the_shar
     }
 }
 
-/// The flow leaves no room for the record of its address's counters.
+/// The flow leaves only a spare slot for the record of its address's counters.
 #[test]
-#[should_panic = "repeats one"]
-fn open_bug_no_identification_repeats_after_a_takeover_of_a_full_table() {
+fn no_identification_repeats_after_a_takeover_of_a_full_table() {
     let (mut rig, mut seen) = (rig("flows.max = 1"), BTreeSet::new());
     for n in 0..60_000 {
         let left = rig.send(Inside, &v6::udp(CLIENT, SERVER)).unwrap();
