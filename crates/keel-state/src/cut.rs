@@ -20,6 +20,21 @@ pub enum Cut {
     Suspected,
 }
 
+impl Cut {
+    /// No router is left on this side.
+    pub fn of_side(side: Side) -> Self {
+        Self::Routes(
+            side,
+            [IpNet::V4(Default::default()), IpNet::V6(Default::default())].into_iter().collect(),
+        )
+    }
+
+    /// Whether it is [that](Self::of_side), on either.
+    pub fn is_of_whole_side(&self) -> bool {
+        matches!(self, Self::Routes(_, lost) if matches!(lost.as_slice(), [one, other] if one.prefix_len() | other.prefix_len() == 0))
+    }
+}
+
 /// A set of addresses.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Prefixes(Arc<[IpNet]>);

@@ -366,6 +366,7 @@ impl Neighbours {
         let senders = self.neighbours.iter().filter(|it| !it.hop.up && it.signs.are_news(now));
         Forwarding {
             on_each_side: has_one(Side::Inside) && has_one(Side::Outside),
+            on_the_inside: has_one(Side::Inside),
             is_doubtful: lost != self.routes_without(|it| it.hop.up || it.standing == Standing::Forwarding),
             lost,
             senders: senders.map(|it| it.tag).collect(),

@@ -12,8 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use keel_state::{Cut, Entry, Member, NodeId, SHORTEST_OUTAGE, ShardId, Time};
 
 use super::{Action, Control};
-use crate::Command;
+use crate::detector::Peer;
 use crate::heartbeat::{NodeSet, View};
+use crate::paths::Grade;
+use crate::{Command, Opinions};
 
 /// A time in which a lost peer may have been in the routes.
 struct Absence {
@@ -44,6 +46,8 @@ pub(super) struct Cuts {
     absences: BTreeMap<Member, Absence>,
     /// When each peer last made a beacon that claimed no shard.
     pub withdrawn_at: BTreeMap<NodeId, Time>,
+    /// Whether all lost peers' hand-offs still arrive.
+    gets_hand_offs: bool,
     told: Vec<Cut>,
     /// What this node [says](View::has_recovered) of itself.
     pub has_recovered: bool,
@@ -85,10 +89,12 @@ impl Control {
     }
 
     pub(super) fn review_cuts(&mut self, now: Time, lost: &BTreeSet<NodeId>) {
+        self.cuts.gets_hand_offs = self.gets_hand_offs_from(now, lost);
         // The shards of a node that has left the routes have an outage of their own, and those that it gets later had none.
         let missed = if self.is_routed { lost } else { &BTreeSet::new() };
         let doubted = self.may_draw_packets(now, missed);
-        for &peer in &doubted {
+        let is_fed = self.is_fed_from_afar();
+        for &peer in doubted.iter().filter(|_| !is_fed) {
             let begun =
                 Absence { from: now, until: now, routed_at: None, was_apart: false, excused_at: None };
             self.cuts.absences.entry(peer).or_insert(begun).until = now;
@@ -101,7 +107,7 @@ impl Control {
                 && !lost.contains(&it.member.node)
         });
         let relayed: Vec<_> = relayed.map(|it| it.member).collect();
-        let mut cuts = if self.makes_do() { &self.forwarding.lost } else { &self.cuts.of_routes }.clone();
+        let mut cuts = if self.makes_do() { self.routes_done_without() } else { self.cuts.of_routes.clone() };
         let is_doubtful = !doubted.is_empty() || self.forwarding.is_doubtful && !self.has_exits();
         let Cuts { absences, told, .. } = &mut self.cuts;
         // A relay may lead to a peer before its own first heartbeat is here. If none comes, the peer was cut off, and was not dead.
@@ -122,6 +128,31 @@ impl Control {
             told.clone_from(&cuts);
             self.actions.push_back(Action::Worker(Command::Cuts(cuts)));
         }
+    }
+
+    /// Whether this node has left the routes for a partition that is only one-way, so that its shards' packets go on coming.
+    pub(super) fn is_fed_from_afar(&self) -> bool {
+        self.is_isolated() && self.cuts.gets_hand_offs
+    }
+
+    /// Whether these peers are heard, their workers' datagrams arrive, and they know which shards are this node's.
+    fn gets_hand_offs_from(&self, now: Time, lost: &BTreeSet<NodeId>) -> bool {
+        let peers = || lost.iter().map(|&node| self.detector.peer(node));
+        let patience = self.timers().timeout() + self.detector.slack();
+        let arrives =
+            |peer: &Peer| now.since(peer.heard_at) < patience && peer.connection.inbound >= Grade::Lossy;
+        // They hear of no entry from this side.
+        let is_known = |shard| {
+            let cut_at =
+                lost.iter().filter_map(|&node| Some(Opinions::peer(&self.detector, node)?.since)).min();
+            self.map.learnt_at(shard).map(|at| at + SHORTEST_OUTAGE) < cut_at
+        };
+        peers().all(|peer| peer.is_some_and(arrives))
+            && peers().flatten().any(|peer| peer.view.ready && !peer.view.unrouted)
+            && self
+                .map
+                .iter()
+                .all(|(shard, entry)| entry.is_none_or(|it| it.owner != self.me) || is_known(shard))
     }
 
     /// The shards that may not serve while these `nodes` are lost, in order. Each lacks a holder, or its owner may be waiting for

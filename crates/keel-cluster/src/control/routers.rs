@@ -1,6 +1,6 @@
 //! What a node and its peers tell each other of their links to the routers.
 
-use keel_state::{Cut, Time};
+use keel_state::{Cut, Side, Time};
 use tracing::warn;
 
 use super::{Action, Control, Routers};
@@ -15,6 +15,8 @@ const FRESH_BEATS: u32 = 3;
 pub struct Forwarding {
     /// Whether each side has one that is not lost.
     pub on_each_side: bool,
+    /// Whether the inside has, which is all that hairpins need.
+    pub on_the_inside: bool,
     /// What lies only behind those that are.
     pub lost: Vec<Cut>,
     /// Whether one that is needed has no BFD, and sends nothing at the moment.
@@ -26,8 +28,8 @@ pub struct Forwarding {
 impl Control {
     /// Takes in what the routers carry.
     pub fn set_forwarding(&mut self, new: Forwarding) {
-        let old = &self.forwarding;
-        if (old.on_each_side, &old.lost, old.is_doubtful) != (new.on_each_side, &new.lost, new.is_doubtful) {
+        let (old, sides) = (&self.forwarding, |it: &Forwarding| (it.on_each_side, it.on_the_inside));
+        if (sides(old), &old.lost, old.is_doubtful) != (sides(&new), &new.lost, new.is_doubtful) {
             self.plan_at = Time::default();
         }
         self.forwarding = new;
@@ -40,7 +42,18 @@ impl Control {
 
     /// Whether its packets go by its own routers though BFD is not up with all that it needs, since no peer does better.
     pub(super) fn makes_do(&self) -> bool {
-        self.routers != Routers::Up && !self.has_exits() && self.forwarding.on_each_side
+        let Forwarding { on_each_side, on_the_inside, .. } = self.forwarding;
+        self.routers != Routers::Up && !self.has_exits() && (on_each_side || on_the_inside)
+    }
+
+    /// Where its packets cannot go meanwhile.
+    pub(super) fn routes_done_without(&self) -> Vec<Cut> {
+        let mut lost = self.forwarding.lost.clone();
+        if !self.forwarding.on_each_side {
+            lost.retain(|cut| !matches!(cut, Cut::Routes(Side::Outside, _)));
+            lost.push(Cut::of_side(Side::Outside));
+        }
+        lost
     }
 
     /// Takes in the state of BFD with the routers.
@@ -71,8 +84,8 @@ impl Control {
 
     /// Tells the workers whether their shards' packets have a way in and a way out.
     pub(super) fn review_routes(&mut self) {
-        let is_routed =
-            !self.is_withdrawn() && (self.routers == Routers::Up || self.has_exits() || self.makes_do());
+        let is_routed = self.is_fed_from_afar()
+            || !self.is_withdrawn() && (self.routers == Routers::Up || self.has_exits() || self.makes_do());
         if std::mem::replace(&mut self.is_routed, is_routed) != is_routed {
             self.actions.push_back(Action::Worker(Command::Routed(is_routed)));
         }

@@ -19,7 +19,13 @@ fn workers_are_told_of_what_has_stopped_and_not_of_bfd() {
     let ipv4 = Cut::Routes(Side::Outside, ["0.0.0.0/0".parse().unwrap()].into_iter().collect());
     let all = Forwarding { on_each_side: true, ..Forwarding::default() };
     for (forwarding, unrouted, cuts) in [
-        (Forwarding { lost: vec![ipv4.clone()], ..all.clone() }, 0, vec![ipv4]),
+        (Forwarding { lost: vec![ipv4.clone()], ..all.clone() }, 0, vec![ipv4.clone()]),
+        // Hairpins go on passing, so the shards have no outage.
+        (
+            Forwarding { on_the_inside: true, lost: vec![ipv4], ..Forwarding::default() },
+            0,
+            vec![Cut::of_side(Side::Outside)],
+        ),
         (Forwarding { is_doubtful: true, ..all.clone() }, 0, vec![Cut::Suspected]),
         (Forwarding::default(), 3, vec![]),
         (all, 0, vec![]),

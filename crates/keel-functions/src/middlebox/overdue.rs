@@ -166,13 +166,6 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
-    /// Whether a flow sleeps, and would have had its rest by now if it had expired.
-    pub(super) fn has_slept_through_rest(&self, state: &State<'_, L>, flow: Flow<L>) -> bool {
-        flow.is_asleep()
-            && !self.is_live(state, &flow)
-            && self.rest_left(state, &flow, None, None) == Some(Duration::ZERO)
-    }
-
     /// What is left of a rest of at `most` so long, for the port of a `sleeper` that ends. It has let nothing through since its deadline, so
     /// the rest counts from then, or from when another flow last left the `mapping` that it shares.
     #[cold]

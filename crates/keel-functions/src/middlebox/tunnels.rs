@@ -1,7 +1,7 @@
 //! What the flows of GRE, ESP and 6in4 need beyond those of UDP.
 //!
 //! A *tunnel* is known by its protocol and its two addresses. So one subscriber has each external address and far end, from the
-//! tunnel's first packet until it has rested, and any other is refused. One that sleeps has most likely ended, and gives way.
+//! tunnel's first packet until it has rested, and any other is refused. One that sleeps may be sending into a fault, and keeps its place.
 //!
 //! A translated tunnel holds a port all the same, one of ICMP's, which is in no packet and in no key. That keeps its subscriber on the
 //! address and in the log of port blocks, and a retired address from being released.
@@ -41,7 +41,7 @@ impl<L: Layout> Middlebox<L> {
         }
         let earlier = mapping::find(state, Side::Outside, &tunnel.with_port(Port::Own(external)));
         let is_anothers = |it: &Flow<L>| it.with_inside_port(0).inside() != tunnel.inside();
-        if earlier.is_some_and(|(_, it)| is_anothers(&it) && !self.has_slept_through_rest(state, it)) {
+        if earlier.is_some_and(|(_, it)| is_anothers(&it)) {
             return Err(DropReason::TunnelTaken);
         }
         let external = self.take_port(state, translation, subscriber, Protocol::Icmp, 1)?;

@@ -46,6 +46,37 @@ fn a_lost_router_keeps_only_the_flows_that_lie_behind_it() {
     }
 }
 
+/// It has those routers, or the cut has just ended and is not paid for. The second cut is too long for the notes.
+#[test]
+fn a_new_owner_that_does_not_see_a_cut_keeps_only_the_flows_that_it_hit() {
+    let (hit, spared) = (SERVER, "198.19.9.9:7000".parse().unwrap());
+    let many = (0..2000).map(|n| std::net::Ipv4Addr::from_bits(hit.ip().to_bits() + 2 * n));
+    let many = Cut::Routes(Side::Outside, many.map(|it| std::net::IpAddr::V4(it).into()).collect());
+    for cut in [routes(Side::Outside, &format!("{}/32", hit.ip())), many] {
+        let mut rig = Rig::new("");
+        let externals = [hit, spared].map(|server| (server, rig.outbound(&udp(CLIENT, server)).unwrap()));
+        let now = rig.pair.now();
+        rig.pair.owner_mut().set_cuts(now, &[cut]);
+        [289.0, 1.0].into_iter().for_each(|it| rig.wait(it));
+        rig.take_over();
+        [1.0, 20.0].into_iter().for_each(|it| rig.wait(it));
+        assert_eq!(externals.map(|(server, to)| rig.inbound(&udp(server, to)).is_ok()), [true, false]);
+    }
+}
+
+#[test]
+fn hairpins_get_no_time_for_the_loss_of_every_outside_router() {
+    let mut rig = Rig::new("nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'");
+    let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    rig.outcome(Side::Inside, &udp(crate::wire::subscriber(9, 6000), external));
+    assert_eq!(rig.live_flows(), 3);
+    rig.pair.set_cuts(&[Cut::of_side(Side::Outside)]);
+    rig.wait(200.0);
+    rig.pair.set_cuts(&[]);
+    [1.0, 101.0, 1.0].into_iter().for_each(|it| rig.wait(it));
+    assert_eq!(rig.live_flows(), 1);
+}
+
 #[test]
 fn without_nat_a_flow_between_subscribers_is_kept_by_whatever_stops_the_other_one() {
     for (cut, kept) in [

@@ -232,29 +232,33 @@ fn such_a_tunnel_that_an_earlier_release_opened_passes_nothing_and_is_not_prolon
 }
 
 #[test]
-fn one_that_has_ended_keeps_no_neighbour_out_while_a_partition_is_only_suspected() {
+fn one_that_was_opened_while_a_partition_is_suspected_keeps_a_neighbour_out_until_it_is_ended() {
     let mut rig = Rig::new("");
     rig.pair.set_cuts(&[keel_state::Cut::Suspected]);
     assert_eq!([HOME, NEIGHBOUR].map(|it| gre(&mut rig, Inside, it)), [Ok(EXTERNAL), Err(TunnelTaken)]);
     (0..2).for_each(|_| rig.wait(1000.0));
+    assert_eq!(gre(&mut rig, Inside, NEIGHBOUR), Err(TunnelTaken));
+    rig.end_flows(|_| true);
+    rig.wait(122.0);
     assert_eq!(gre(&mut rig, Inside, NEIGHBOUR), Ok(EXTERNAL));
 }
 
+/// Its subscriber may have been sending to the other side all along.
 #[test]
-fn one_outlasts_a_partition_unless_a_neighbour_needs_its_far_end_after_its_rest() {
+fn one_outlasts_a_partition_however_late_a_neighbour_asks_for_its_far_end() {
     use keel_state::Cut;
     // The timeout is 300 s, and the rest 120 s.
-    for (neighbour_calls_at, holder) in [(410, HOME), (430, NEIGHBOUR)] {
+    for neighbour_calls_at in [410, 430, 2000] {
         let mut rig = Rig::new("");
         assert_eq!(gre(&mut rig, Inside, HOME), Ok(EXTERNAL));
         rig.pair.set_cuts(&[Cut::Suspected]);
         (0..neighbour_calls_at).for_each(|_| rig.wait(1.0));
-        assert_eq!(gre(&mut rig, Inside, NEIGHBOUR).is_ok(), holder == NEIGHBOUR);
+        assert_eq!(gre(&mut rig, Inside, NEIGHBOUR), Err(TunnelTaken));
         rig.wait(1000.0);
         rig.pair.set_cuts(&[Cut::Partition]);
         rig.pair.set_cuts(&[]);
         rig.wait(10.0);
-        assert_eq!(gre(&mut rig, Outside, EXTERNAL), Ok(holder));
+        assert_eq!(gre(&mut rig, Outside, EXTERNAL), Ok(HOME));
         assert_eq!(rig.records().len(), 1);
     }
 }

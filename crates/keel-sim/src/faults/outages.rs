@@ -268,3 +268,36 @@ impl World {
         broken(Promise::Survival, format!("{flow} has lost {}, though its end kept trying", talker.external))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rayon::prelude::*;
+
+    use super::*;
+
+    /// Its owner and backup hear the others and are not heard, and so leave the routes. The others' hand-offs go on arriving.
+    #[test]
+    fn a_shard_that_goes_on_forwarding_in_a_one_way_partition_has_no_outage() {
+        let scenario = |world: &mut World| {
+            (0..world.nodes.len()).for_each(|node| world.start(node));
+            world.wait_until_whole()?;
+            world.run_for(3 * SECOND)?;
+            let mut talkers = world.open_talkers()?;
+            let idle = talkers.split_off(talkers.len() / 2);
+            let entry = world.etcd.contents.entries[0].as_ref().expect("the cluster is whole");
+            let side = Vec::from_iter(entry.holders().map(|it| it.node.index()));
+            world.partition(&side, [true, false], true, 3 * TIMEOUT / 2);
+            world.talk_for(TIMEOUT, &mut talkers)?;
+            assert!(world.nodes[side[0]].process.as_ref().is_some_and(|it| it.control.is_withdrawn()));
+            world.talk_for(TIMEOUT, &mut talkers)?;
+            world.expect_none(&idle, |it| it.is_flow() && !it.is_asleep(), "was given more time")
+        };
+        (0..16).into_par_iter().for_each(|seed| {
+            let overrides = Overrides { nodes: Some(5), copies: Some(2), shards: Some(10) };
+            let mut world = World::for_outages(seed, overrides);
+            (world.setup.zones, world.format) = (None, keel_state::Formats::RUNTIME.newest);
+            world.network.calm_down();
+            crate::play(world, scenario).unwrap_or_else(|violation| panic!("with seed {seed}, {violation}"));
+        });
+    }
+}

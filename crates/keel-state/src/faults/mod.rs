@@ -9,6 +9,7 @@
 //! the last notes is a stop, so it can only keep records longer.
 
 mod debt;
+mod extent;
 mod notes;
 mod notes_15;
 mod streak;
@@ -136,10 +137,13 @@ impl Faults {
         self.has_format_16 = format.runtime >= 16;
     }
 
-    /// Whether the copies, which have these `notes`, are due for new ones. They soon hear that debts are paid, so as not to pay them again.
+    /// Whether the copies, which have these `notes`, are due for new ones. They soon hear that debts are paid, so as not to pay them again,
+    /// and of a new fault, since a planned handover takes the time since the last notes to have had none.
     #[inline]
     pub fn has_news(&self, notes: &Notes) -> bool {
-        let least_ms = if notes.has_debts && self.debts.is_empty() { 1 } else { TOLD_EVERY_MS };
+        let is_new = |at: ShardTime| notes.troubled_at.is_none_or(|told| at.age_of(told) > TOLD_EVERY_MS);
+        let is_urgent = notes.has_debts && self.debts.is_empty() || self.troubled_at.is_some_and(is_new);
+        let least_ms = if is_urgent { 1 } else { TOLD_EVERY_MS };
         self.served_at.0.wrapping_sub(notes.served_at.0) >= least_ms
     }
 

@@ -1,7 +1,7 @@
 //! What an owner tells a shard's copies of its [`Faults`], since the next owner may not have seen them.
 //!
 //! A cut is named by its kind and a digest. A new owner goes on with one that it sees too. Any other, and any debt that was
-//! not yet paid, it makes up for at once, to every record that a fault of that kind can hit.
+//! not yet paid, it makes up for at once, to the records within its [`extent`].
 
 use arrayvec::ArrayVec;
 use ipnet::IpNet;
@@ -10,12 +10,13 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use super::debt::Fault;
 use super::streak::Streak;
-use super::{Faults, Watched, notes_15};
+use super::{Faults, Watched, extent, notes_15};
 use crate::decode::{Malformed, take};
 use crate::{Cut, ShardId, ShardTime, Side};
 
-/// So many cuts have their digest. There is room for one more entry of each kind.
+/// So many faults have an entry of their own. There is room for one more of each kind, which stands for the rest.
 const MOST_NAMED: usize = 16;
+const MOST_BYTES: usize = u8::MAX as usize;
 
 /// Which of a shard's records a fault may hit.
 #[derive(
@@ -63,12 +64,10 @@ impl FaultKind {
 
     /// The cut that hits whatever any of this kind does.
     pub(super) fn widest(self) -> Option<Cut> {
-        let everywhere =
-            || [IpNet::V4(Default::default()), IpNet::V6(Default::default())].into_iter().collect();
         match self {
             Self::Stop => None,
-            Self::InsideRoutes => Some(Cut::Routes(Side::Inside, everywhere())),
-            Self::OutsideRoutes => Some(Cut::Routes(Side::Outside, everywhere())),
+            Self::InsideRoutes => Some(Cut::of_side(Side::Inside)),
+            Self::OutsideRoutes => Some(Cut::of_side(Side::Outside)),
             Self::Hairpins => Some(Cut::Shards((0..u16::MAX).map(ShardId).collect())),
             Self::Partition => Some(Cut::Partition),
             Self::Suspected => Some(Cut::Suspected),
@@ -98,6 +97,8 @@ struct Noted {
     /// Of a cut that is in force, or else [`UNPAID`]. A suspicion that has ended has [`ENDED`], and the milliseconds in which it may yet be confirmed.
     digest: u32,
     since: ShardTime,
+    /// How many bytes of its [`extent`] follow.
+    extent_len: u8,
 }
 
 /// The fault has ended, or there was no room for its digest.
@@ -126,9 +127,10 @@ fn digest(cut: &Cut) -> u32 {
 pub(crate) struct Notes {
     pub served_at: ShardTime,
     pub is_of_format_15: bool,
-    /// Only their writer knows.
+    /// Only their writer knows these.
     pub has_debts: bool,
-    pub bytes: ArrayVec<u8, 255>,
+    pub troubled_at: Option<ShardTime>,
+    pub bytes: ArrayVec<u8, MOST_BYTES>,
 }
 
 impl Notes {
@@ -142,6 +144,7 @@ impl Notes {
             served_at,
             is_of_format_15,
             has_debts: false,
+            troubled_at: None,
             bytes: bytes.try_into().map_err(|_| Malformed)?,
         })
     }
@@ -150,18 +153,28 @@ impl Notes {
     pub(super) fn read(&self, now: ShardTime, cuts: &[Cut]) -> Faults {
         let read = match self.is_of_format_15 {
             true => notes_15::parse(&self.bytes).map(|it| it.into_faults(now, cuts)),
-            false => parse(&self.bytes).map(|(head, noted)| into_faults(&head, noted, now, cuts)),
+            false => parse(&self.bytes).map(|(head, noted)| into_faults(&head, &noted, now, cuts)),
         };
         // No owner has told this copy anything.
         read.unwrap_or_default()
     }
 }
 
-fn parse(mut bytes: &[u8]) -> Result<(Head, &[Noted]), Malformed> {
-    Ok((take(&mut bytes)?, <[Noted]>::try_ref_from_bytes(bytes).map_err(|_| Malformed)?))
+/// An entry, and its extent.
+type Parsed<'a> = (Noted, &'a [u8]);
+
+fn parse(mut bytes: &[u8]) -> Result<(Head, Vec<Parsed<'_>>), Malformed> {
+    let (head, mut all) = (take(&mut bytes)?, Vec::new());
+    while !bytes.is_empty() {
+        let (noted, rest) = Noted::try_read_from_prefix(bytes).map_err(|_| Malformed)?;
+        let (extent, rest) = rest.split_at_checked(noted.extent_len.into()).ok_or(Malformed)?;
+        all.push((noted, extent));
+        bytes = rest;
+    }
+    Ok((head, all))
 }
 
-fn into_faults(head: &Head, noted: &[Noted], now: ShardTime, cuts: &[Cut]) -> Faults {
+fn into_faults(head: &Head, noted: &[Parsed<'_>], now: ShardTime, cuts: &[Cut]) -> Faults {
     let served_at = head.served_at;
     let ago = |ms: u32| (ms != NONE).then(|| served_at.minus_millis(ms));
     let settled_at = served_at.plus_millis(head.breaks_settled_in_ms.into());
@@ -171,11 +184,11 @@ fn into_faults(head: &Head, noted: &[Noted], now: ShardTime, cuts: &[Cut]) -> Fa
         Faults { served_at, breaks, troubled_at: ago(head.troubled_ago_ms), ..Faults::default() };
     faults.skipped = ago(head.skipped_ago_ms).map(|end| (end, head.skipped_ms));
     let mut unpaid = Vec::new();
-    for &Noted { kind, digest: noted, since } in noted {
+    for &(Noted { kind, digest: noted, since, .. }, bytes) in noted {
         let age_ms = now.age_of(since).min(super::OLDEST_FAULT_MS);
         let since = now.minus_millis(age_ms);
         let seen = cuts.iter().find(|it| FaultKind::of(Some(it)) == kind && digest(it) == noted);
-        match seen.cloned().or_else(|| kind.widest()) {
+        match seen.cloned().or_else(|| extent::read(kind, bytes).unwrap_or_else(|Malformed| kind.widest())) {
             Some(cut @ Cut::Suspected) if noted >= ENDED => {
                 let settled_at = served_at.plus_millis((noted - ENDED).min(super::CONFIRMED_WITHIN_MS));
                 faults.cuts.push(Watched {
@@ -199,12 +212,20 @@ impl Faults {
     #[cold]
     pub fn notes(&self) -> Notes {
         let served_at = self.served_at;
-        let bytes = if self.has_format_16 { self.encode() } else { notes_15::encode(self) };
-        let bytes = bytes[..].try_into().expect("there are few kinds of fault");
-        Notes { served_at, is_of_format_15: !self.has_format_16, has_debts: !self.debts.is_empty(), bytes }
+        let bytes = match self.has_format_16 {
+            true => self.encode(),
+            false => notes_15::encode(self)[..].try_into().expect("there are few kinds of fault"),
+        };
+        Notes {
+            served_at,
+            is_of_format_15: !self.has_format_16,
+            has_debts: !self.debts.is_empty(),
+            troubled_at: self.troubled_at,
+            bytes,
+        }
     }
 
-    fn encode(&self) -> Vec<u8> {
+    fn encode(&self) -> ArrayVec<u8, MOST_BYTES> {
         let served_at = self.served_at;
         let ago = |at: Option<ShardTime>| at.map_or(NONE, |at| served_at.age_of(at));
         let head = Head {
@@ -226,19 +247,29 @@ impl Faults {
                     .earlier
                     .filter(|_| it.since.is_none())
                     .map(|it| ENDED + it.settled_at.age_of(served_at));
-                Some(Noted {
-                    kind: FaultKind::of(Some(&it.cut)),
-                    digest: ended.unwrap_or_else(|| digest(&it.cut)),
-                    since,
-                })
+                let (kind, digest) = (FaultKind::of(Some(&it.cut)), ended.unwrap_or_else(|| digest(&it.cut)));
+                Some((Noted { kind, digest, since, extent_len: 0 }, vec![&it.cut]))
             });
-        let mut noted = Vec::from_iter(cuts);
-        let unnamed = noted.split_off(noted.len().min(MOST_NAMED)).into_iter().map(|it| (it.kind, it.since));
-        let unpaid = self.debts.faults().map(|it| (FaultKind::of(it.cut.as_ref()), it.start));
-        let mut unpaid = Vec::from_iter(unpaid.chain(unnamed));
-        unpaid.sort_by_key(|&(kind, since)| (kind, since.millis_since(served_at)));
-        unpaid.dedup_by_key(|(kind, _)| *kind);
-        noted.extend(unpaid.into_iter().map(|(kind, since)| Noted { kind, digest: UNPAID, since }));
-        [head.as_bytes(), noted.as_bytes()].concat()
+        let unpaid = self.debts.faults().map(|it| {
+            let (kind, since) = (FaultKind::of(it.cut.as_ref()), it.start);
+            (Noted { kind, digest: UNPAID, since, extent_len: 0 }, Vec::from_iter(&it.cut))
+        });
+        let mut noted = Vec::from_iter(cuts.chain(unpaid));
+        let mut rest = noted.split_off(noted.len().min(MOST_NAMED));
+        rest.sort_by_key(|&(Noted { kind, since, .. }, _)| (kind, since.millis_since(served_at)));
+        noted.extend(rest.chunk_by(|one, other| one.0.kind == other.0.kind).map(|alike| {
+            (Noted { digest: UNPAID, ..alike[0].0 }, alike.iter().flat_map(|it| it.1.clone()).collect())
+        }));
+        let write = |coarseness| {
+            let mut bytes = head.as_bytes().to_vec();
+            for (noted, cuts) in &noted {
+                bytes.extend(noted.as_bytes());
+                let start = bytes.len();
+                extent::write(cuts, coarseness, MOST_BYTES, &mut bytes);
+                bytes[start - 1] = (bytes.len() - start).try_into().ok()?;
+            }
+            ArrayVec::try_from(&bytes[..]).ok()
+        };
+        (0..=extent::COARSEST).find_map(write).expect("there are few kinds of fault")
     }
 }

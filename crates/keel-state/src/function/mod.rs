@@ -113,8 +113,9 @@ pub trait NetworkFunction {
     }
 
     /// Whether a `cut` may keep packets from a record that has an [`idle_timeout`](Self::idle_timeout). If so, it is treated as if its shard had stopped.
-    fn is_hit_by(&self, _record: &Self::Record, _cut: &Cut) -> bool {
-        false
+    /// By default every record needs some router on each side.
+    fn is_hit_by(&self, _record: &Self::Record, cut: &Cut) -> bool {
+        cut.is_of_whole_side()
     }
 
     /// Whether such a record may [sleep](crate::Vitality::Asleep) for a timeout after any fault, however short or doubtful. A function that says so

@@ -226,6 +226,12 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         let skipped = self.log.clock.skips.since(self.writer.age.saturating_sub(overdue + lifetime));
         let left_ms = skipped.saturating_sub(overdue).as_millis() as u32;
         if left_ms > 0 {
+            // Skips that add up to weeks would take its deadline round, and it would then be kept for weeks more.
+            if overdue > Duration::from_hours(24) {
+                let mut record = *record;
+                record.set_deadline(self.writer.time.plus_millis(left_ms));
+                self.rewrite(slot, &record);
+            }
             self.store.postpone_alarm(slot, horizon.plus_millis(left_ms.min(LONGEST_RECHECK_MS)));
         }
         left_ms > 0

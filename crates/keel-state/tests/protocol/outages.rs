@@ -263,6 +263,24 @@ fn a_flow_whose_only_keepalive_is_lost_in_a_failover_goes_on() {
     assert_eq!(shard.count(1), Some(2), "it expired for want of that packet");
 }
 
+/// The owner's last notes are of any age when the fault comes.
+#[test]
+fn so_does_one_whose_shard_is_handed_over_just_after_a_short_fault() {
+    for millis in (0..250).step_by(50) {
+        let mut shard = Shard::new();
+        shard.run_with(millis, |_| true);
+        for cuts in [&[Cut::Suspected][..], &[]] {
+            let now = shard.network.now;
+            shard.owner().set_cuts(now, cuts);
+        }
+        shard.run_with(20, |_| true);
+        shard.entry = Entry { past: Vec::new(), ..next_entry(&shard.entry, &[1, 0]) };
+        (0..3).for_each(|node| shard.network.adopt(node, SHARD, &shard.entry));
+        shard.run(IDLE_S - 5);
+        assert_eq!(shard.count(1), Some(2), "it expired, {millis} ms later");
+    }
+}
+
 #[test]
 fn failovers_that_follow_each_other_closely_are_an_outage() {
     let mut shard = Shard::new();
@@ -484,4 +502,14 @@ fn an_owner_that_was_replaced_while_it_was_paused_tells_of_no_outage() {
         shard.network.adopt(0, SHARD, &entry);
         assert_eq!(shard.owner().credits().count(), usize::from(!is_replaced));
     }
+}
+
+#[test]
+fn a_function_that_knows_no_cuts_is_hit_by_the_loss_of_a_whole_side_and_by_no_less() {
+    let record = zerocopy::FromZeros::new_zeroed();
+    let ipv6 = Cut::Routes(Side::Outside, ["::/0".parse().unwrap()].into_iter().collect());
+    assert_eq!(
+        [Cut::of_side(Side::Outside), ipv6].map(|cut| Counting.is_hit_by(&record, &cut)),
+        [true, false]
+    );
 }

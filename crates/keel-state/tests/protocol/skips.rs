@@ -150,3 +150,19 @@ fn a_rest_that_begins_after_a_jump_is_no_longer_and_nor_is_one_after_the_backups
         shard.expect_rest(IDLE - Duration::from_secs(1));
     }
 }
+
+/// Together they are more than half of what a deadline can count.
+#[test]
+fn a_rest_ends_after_jumps_that_add_up_to_weeks() {
+    let mut shard = Shard::new();
+    shard.begin_rest();
+    for _ in 0..3 {
+        shard.jump(0, Duration::from_hours(10 * 24));
+        shard.run(Duration::from_millis(400));
+    }
+    // It may last for its whole length from the last jump.
+    for (time, records) in [(IDLE - Duration::from_millis(1220), 1), (Duration::from_millis(1500), 0)] {
+        shard.run(time);
+        assert_eq!(shard.network.engines[0].store(SHARD).unwrap().records_from(Slot(0)).count(), records);
+    }
+}

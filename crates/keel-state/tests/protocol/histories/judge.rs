@@ -23,11 +23,22 @@ pub enum Scope {
     Peers {
         are_alive: bool,
     },
-    /// A takeover before a fault was surely made up for, which counts as that fault again.
-    Repeat,
+    /// A takeover before a fault was surely made up for, which counts as that fault again. It has the router, if that was one's.
+    Repeat(Option<u32>),
 }
 
 impl Scope {
+    pub fn is_repeat(self) -> bool {
+        matches!(self, Self::Repeat(_))
+    }
+
+    fn router(self) -> Option<u32> {
+        match self {
+            Self::Router(router) | Self::Repeat(Some(router)) => Some(router),
+            _ => None,
+        }
+    }
+
     pub fn stops_shard(self) -> bool {
         matches!(self, Self::AllRouters | Self::Owner | Self::Backup)
     }
@@ -62,7 +73,7 @@ impl Fault {
     /// This one once more, for a takeover at `now`.
     pub fn repeated(&self, now: u64) -> Self {
         Self {
-            scope: Scope::Repeat,
+            scope: Scope::Repeat(self.scope.router()),
             end: now,
             lag: 0,
             weight: self.weight + now.saturating_sub(self.end),
@@ -87,7 +98,7 @@ impl Fault {
     }
 
     pub fn hits(&self, flow: u32) -> bool {
-        !matches!(self.scope, Scope::Router(router) if router != flow % 2)
+        self.scope.router().is_none_or(|router| router == flow % 2)
     }
 
     pub fn is_possible(&self) -> bool {
@@ -95,7 +106,7 @@ impl Fault {
     }
 
     fn is_sure(&self) -> bool {
-        self.is_possible() && self.scope != Scope::Repeat && self.end - self.start >= 1000 + NOTICE + 100
+        self.is_possible() && !self.scope.is_repeat() && self.end - self.start >= 1000 + NOTICE + 100
     }
 }
 
@@ -145,7 +156,7 @@ impl Judge<'_> {
     }
 
     fn must_keep(&self) -> bool {
-        let prolong = |until: u64, it: &Fault| match it.start + 100 <= until && it.scope != Scope::Repeat {
+        let prolong = |until: u64, it: &Fault| match it.start + 100 <= until && !it.scope.is_repeat() {
             true => until.max(it.end + self.timeouts[0]),
             false => until,
         };

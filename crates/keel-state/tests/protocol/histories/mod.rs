@@ -1,7 +1,7 @@
 //! A model check of rule 9 on the real engine: random packets, overlapping faults that are seen late, takeovers before a debt is
 //! paid, and changes of the timeout. At every step a [`judge`] bounds what each flow is good for, from above and from below.
 //!
-//! `KEEL_HISTORIES=50000` plays more.
+//! `KEEL_HISTORIES=50000` plays more, on all CPUs.
 
 mod judge;
 
@@ -142,7 +142,7 @@ impl World {
     }
 
     fn in_force(&self) -> impl Iterator<Item = &Fault> {
-        self.faults.iter().filter(|it| (it.start..it.end).contains(&self.now) && it.scope != Scope::Repeat)
+        self.faults.iter().filter(|it| (it.start..it.end).contains(&self.now) && !it.scope.is_repeat())
     }
 
     fn begin(&mut self, scope: Scope) {
@@ -188,7 +188,7 @@ impl World {
         let unpaid =
             self.faults.iter().filter(|it| it.seen_until() >= self.settled_at && it.end + it.lag <= self.now);
         let unpaid =
-            unpaid.filter(|it| it.is_possible() || matches!(it.scope, Scope::Router(_) | Scope::Repeat));
+            unpaid.filter(|it| it.is_possible() || matches!(it.scope, Scope::Router(_) | Scope::Repeat(_)));
         self.faults.extend(Vec::from_iter(unpaid.map(|it| it.repeated(self.now))));
         let next = next_entry(&self.entry, &[backup, 3 - owner - backup]);
         self.entry = Entry { past: Vec::new(), cause: Cause::Takeover, ..next };
@@ -300,8 +300,17 @@ impl World {
 #[test]
 fn random_histories_keep_the_promise() {
     let histories = std::env::var("KEEL_HISTORIES").map_or(700, |it| it.parse().unwrap());
-    let breaches =
-        Vec::from_iter((0..histories).filter_map(|seed| Some((seed, World::new(seed).play().err()?))));
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(histories as usize / 350);
+    let play_from = |first| {
+        let seeds = (first..histories).step_by(threads.max(1));
+        Vec::from_iter(seeds.filter_map(|seed| Some((seed, World::new(seed).play().err()?))))
+    };
+    let breaches = std::thread::scope(|scope| {
+        let all =
+            Vec::from_iter((0..threads.max(1) as u64).map(|first| scope.spawn(move || play_from(first))));
+        Vec::from_iter(all.into_iter().flat_map(|it| it.join().unwrap()))
+    });
+    breaches.iter().for_each(|(seed, story)| println!("seed {seed}: {story}"));
     let shortest = breaches.iter().min_by_key(|(_, story)| story.len());
     assert!(
         breaches.is_empty(),
