@@ -12,6 +12,7 @@ use crate::plan::{NatPlan, PoolId, Translation};
 use crate::{DropReason, Flow, Occupancy, SubscriberId, SubscriberName};
 
 /// Chooses ports, and remembers none: a port is taken by storing the flow that has it.
+#[derive(PartialEq)]
 pub(crate) struct PortChooser {
     /// Cryptographic, so that the ports seen do not give away the next (RFC 6056, section 3).
     random: StdRng,

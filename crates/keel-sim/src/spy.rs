@@ -84,6 +84,8 @@ pub struct Spy<L> {
     traffic: Traffic,
     old: Option<Boundaries>,
     reserve: Option<TableReserve>,
+    /// Whether the format lets a full table take an address's counters.
+    has_spare_slots: bool,
 }
 
 impl<L: Layout> Spy<L> {
@@ -96,6 +98,7 @@ impl<L: Layout> Spy<L> {
             notebook: notebook.clone(),
             traffic: setup.traffic,
             old: setup.old,
+            has_spare_slots: false,
             reserve: setup.bulk.map(|bulk| TableReserve::new(bulk.slots, bulk.subscribers)),
         }
     }
@@ -273,7 +276,8 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         }
         let before = found.map(|slot| first_line(&state.get(slot)));
         let verdict = self.middlebox.process(state, &class.parsed, found, packet);
-        self.notebook.borrow_mut().extend((state.vacancies() == 0).then(|| Deed::Filled(state.shard())));
+        let lacks_room = state.vacancies() == 0 && !self.has_spare_slots;
+        self.notebook.borrow_mut().extend(lacks_room.then(|| Deed::Filled(state.shard())));
         let slot = state.find(class.index, class.key);
         if let Some((slot, old)) = slot.zip(self.old) {
             old::age_flow(state, slot, old);
@@ -305,7 +309,7 @@ impl<L: Layout> NetworkFunction for Spy<L> {
     }
 
     fn fixed_lifetime(&self, record: &Flow<L>) -> Option<std::time::Duration> {
-        self.middlebox.fixed_lifetime(record).filter(|_| self.gives_grace())
+        self.middlebox.fixed_lifetime(record)
     }
 
     fn is_hit_by(&self, record: &Flow<L>, cut: &keel_state::Cut) -> bool {
@@ -353,6 +357,7 @@ impl<L: Layout> NetworkFunction for Spy<L> {
     }
 
     fn use_format(&mut self, format: Format) {
+        self.has_spare_slots = format.runtime >= 16;
         self.middlebox.use_format(format);
     }
 

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use strum::EnumMessage;
 
 use super::envelope::qualified;
-use super::ports::Grant;
 use super::{Middlebox, waiting};
 use crate::{DropReason, Filtering, Flow, Layout, Mapping, Note, Realm, State, flow, mapping};
 
@@ -232,8 +231,6 @@ impl<L: Layout> Middlebox<L> {
         let local = (side == Side::Inside || nat.is_none()).then(|| flow::local_and_remote(side, &headers).0);
         let inside = live.map(|flow| flow.inside()).or(invited_by).or(local);
         let room = inside.map(|end| self.room(state, end));
-        let grant =
-            (side == Side::Inside).then(|| self.grant(state, side, &headers, headers.source, known.as_ref()));
         let is_untracked = self.passes_untracked(state, side, &headers);
 
         // A stand-in, so that this one's counters, allowances and random numbers stay as they are.
@@ -245,7 +242,7 @@ impl<L: Layout> Middlebox<L> {
         let found = state.find(class.index, class.key);
         let fate = stand_in.process(state, &class.parsed, found, &mut packet.to_vec());
         let port_is_drawn = stand_in.notes.get(Note::FlowsOpened) > 0
-            && matches!(grant, Some(Ok(Grant::Own(_) | Grant::NewMapping(..))))
+            && stand_in.chooser != crate::nat::PortChooser::new(seed)
             && !headers.protocol().is_tunnel();
         let leaves_with = match is_untracked {
             true => Some([headers.source.into(), headers.destination.into()]),

@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use keel_functions::{
-    BlockEvent, Explanation, Flow, FlowEvent, ForwardedPort, LogEntry, Occupancy, OpenedFlow, Plan, Policy,
-    Realm, Settings, Sinks, Wide,
+    BlockEvent, Explanation, Flow, FlowEvent, ForwardedPort, LogEntry, Note, Occupancy, OpenedFlow, Plan,
+    Policy, Realm, Settings, Sinks, Wide,
 };
 use keel_state::testing::table_of;
-use keel_state::{Format, HashKey, ShardId, Side, Sizing, Slot, Store, Stores, TableSize};
+use keel_state::{Cut, Format, HashKey, ShardId, Side, Sizing, Slot, Store, Stores, TableSize};
 
 use crate::rig::{CALENDAR_MS, Rig};
 use crate::terms::Ends;
@@ -228,8 +228,20 @@ impl Cluster {
             .filter(|it| it.is_flow() && !it.is_resting())
     }
 
-    pub fn flows(&self) -> HashSet<(Ends, SocketAddr)> {
-        self.shards().flat_map(|shard| self.flows_in(shard)).map(listed).collect()
+    pub fn flows(&self, are_asleep: bool) -> HashSet<(Ends, SocketAddr)> {
+        let all = self.shards().flat_map(|shard| self.flows_in(shard));
+        all.filter(|it| it.is_asleep() == are_asleep).map(listed).collect()
+    }
+
+    /// By the present owner.
+    pub fn woken(&self) -> u64 {
+        self.rig.pair.owner().function().notes().get(Note::FlowsWoken)
+    }
+
+    /// One that is over at once.
+    pub fn note_fault(&mut self) {
+        self.rig.pair.set_cuts(&[Cut::Suspected]);
+        self.rig.pair.set_cuts(&[]);
     }
 
     pub fn kill(&mut self, chosen: &[Ends]) {
@@ -242,7 +254,7 @@ impl Cluster {
         let is_due = |shard, flow| {
             owner.due_at(now, shard, flow).unwrap().millis_since(owner.owned_time(now, shard).unwrap()) <= 0
         };
-        self.shards().any(|shard| self.flows_in(shard).any(|flow| is_due(shard, flow)))
+        self.shards().any(|shard| self.flows_in(shard).any(|flow| !flow.is_asleep() && is_due(shard, flow)))
     }
 
     /// No copy may have a record left, or count anything.

@@ -3,7 +3,8 @@
 //! A seed makes one `story`. That changes a `draft` of the settings and sends `packet`s through a `cluster`. The `judge` says what
 //! the manual allows for each, and reads the settings only through `terms`. Neither of those two asks the code that is tested.
 //!
-//! `KEEL_SEEDS=5000..90000` runs other seeds, and `KEEL_SEEDS=17` prints that one's story. Each is told in both formats.
+//! `KEEL_SEEDS=5000..90000` runs other seeds, and `KEEL_SEEDS=17` prints that one's story. Each is told in both formats, and once more with faults
+//! after which flows sleep.
 
 mod cluster;
 mod draft;
@@ -47,6 +48,8 @@ const OCCASIONS: &[&str] = &[
     "release",
     "failover",
     "new backup",
+    "sleep",
+    "a sleeper wakes",
     "Quota",
     "RateLimit",
     "TableFull",
@@ -66,23 +69,26 @@ fn chosen_seeds() -> Option<Range<u64>> {
 fn any_settings_change_under_any_flows_as_the_manual_says() {
     let seeds = chosen_seeds().unwrap_or(SEEDS);
     let (mut failed, mut seen, mut largest) = (Vec::new(), BTreeMap::<String, usize>::new(), 0);
-    let formats = [Formats::RUNTIME.oldest, Formats::RUNTIME.newest];
-    for (seed, format) in seeds.clone().flat_map(|seed| formats.map(|format| (seed, format))) {
+    let Formats { oldest, newest } = Formats::RUNTIME;
+    let ways = [(oldest, false), (newest, false), (newest, true)];
+    for (seed, (format, has_faults)) in seeds.clone().flat_map(|seed| ways.map(|way| (seed, way))) {
         let told = catch_unwind(|| {
-            let (occasions, bytes) = Story::new(seed, format, seeds.end - seeds.start == 1).tell();
+            let mut story = Story::new(seed, format, seeds.end - seeds.start == 1);
+            story.has_faults = has_faults;
+            let (occasions, bytes) = story.tell();
             assert!(bytes <= MOST_BYTES, "one packet or command wrote {bytes} bytes");
             (occasions, bytes)
         });
         let Ok((occasions, bytes)) = told else {
             eprintln!("To replay: KEEL_SEEDS={seed} cargo test --profile quick --workspace --test together");
-            failed.push((seed, format.runtime));
+            failed.push((seed, format.runtime, has_faults));
             continue;
         };
         occasions.into_iter().for_each(|it| *seen.entry(it).or_default() += 1);
         largest = largest.max(bytes);
     }
     println!("Stories with each occasion: {seen:#?}\nThe largest write had {largest} bytes.");
-    assert!(failed.is_empty(), "{} stories failed, by seed and format: {failed:?}", failed.len());
+    assert!(failed.is_empty(), "{} stories failed, by seed, format and faults: {failed:?}", failed.len());
     if seeds == SEEDS {
         let wanted = OCCASIONS.iter().map(|it| it.to_string()).chain(draft::keys());
         assert_eq!(Vec::from_iter(wanted.filter(|it| !seen.contains_key(it))), [""; 0], "no story had these");

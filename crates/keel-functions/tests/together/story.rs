@@ -48,6 +48,8 @@ const SERVERS: [&str; 4] = ["192.0.2.1", "192.0.2.2", "10.9.0.1", "2001:db8:f00:
 pub struct Story {
     random: StdRng,
     is_printed: bool,
+    /// Whether its failovers are faults, after which flows sleep, or planned moves.
+    pub has_faults: bool,
     cluster: Cluster,
     judge: Judge,
     draft: Draft,
@@ -103,6 +105,7 @@ impl Story {
         let story = Self {
             random: StdRng::from_rng(random),
             is_printed,
+            has_faults: false,
             cluster: Cluster::new(
                 Cluster::plan_for(settings(&draft.text()), shards).unwrap(),
                 shards,
@@ -163,6 +166,11 @@ impl Story {
         let left_over = std::mem::take(&mut self.judge.may_go_on);
         if !left_over.is_empty() {
             self.cluster.kill(&left_over);
+            self.judge.end(&left_over);
+        }
+        // In the middle of a wait, flows may be about to fall asleep.
+        if self.cluster.now() % 10.0 < 3.0 {
+            self.judge.check_sleepers(&self.cluster.flows(true));
         }
         let events = self.cluster.deliver_log();
         events
@@ -175,8 +183,10 @@ impl Story {
     /// The cluster must have exactly the judge's flows.
     fn compare(&mut self) {
         self.read_log();
-        let (has, should) =
-            (self.cluster.flows(), HashSet::from_iter(self.judge.live().map(|it| (it.ends, it.external))));
+        let (has, should) = (
+            self.cluster.flows(false),
+            HashSet::from_iter(self.judge.live().map(|it| (it.ends, it.external))),
+        );
         assert!(should.is_subset(&has), "flows are lost: {:?}", should.difference(&has));
         assert!(has.is_subset(&should), "flows should have ended: {:?}", has.difference(&should));
     }
@@ -190,7 +200,10 @@ impl Story {
         // Only the owner's drops are seen.
         self.cluster.rig.pair.parks =
             self.random.random_bool(0.3) && matches!(explained.outcome, Outcome::Forwarded { .. });
+        let woken = self.cluster.woken();
         let (left, dropped) = self.cluster.rig.outcome(side, &bytes);
+        let has_woken = self.cluster.woken() > woken;
+        assert!(side == Inside || !has_woken, "a far end has woken a flow");
         let (exit, fate) = match (dropped, &left[..]) {
             (Some(reason), _) => (side, Err(reason)),
             (None, [(exit, bytes)]) => (*exit, Ok(packet.left_as(bytes, aftr))),
@@ -211,7 +224,7 @@ impl Story {
         }
         assert!(agrees(&explained.outcome, first_half), "`explain` said {:?}", explained.outcome);
         match side {
-            Inside => self.judge.outbound(packet, first_half),
+            Inside => self.judge.outbound(packet, first_half, has_woken),
             Outside if self.judge.is_hairpin(packet.from) => assert!(fate.is_err(), "its source is forged"),
             Outside => self.judge.inbound(packet, fate),
         }
@@ -354,7 +367,9 @@ impl Story {
     }
 
     fn kill(&mut self, is_chosen: impl Fn(&Flow) -> bool) {
-        let chosen = Vec::from_iter(self.judge.live().filter(|it| is_chosen(it)).map(|it| it.ends));
+        let chosen = Vec::from_iter(
+            self.judge.live().chain(self.judge.sleepers()).filter(|it| is_chosen(it)).map(|it| it.ends),
+        );
         if !chosen.is_empty() {
             self.say(format_args!("keel flows kill: {chosen:?}"));
             self.cluster.kill(&chosen);
@@ -370,7 +385,10 @@ impl Story {
     }
 
     fn kill_some(&mut self) {
-        let Some(flow) = self.judge.live().choose(&mut self.random).cloned() else { return };
+        let Some(flow) = self.judge.live().chain(self.judge.sleepers()).choose(&mut self.random).cloned()
+        else {
+            return;
+        };
         match self.random.random_range(0..3) {
             0 => self.kill(|it| it.ends == flow.ends),
             1 => self.kill(|it| it.subscriber == flow.subscriber),
@@ -464,6 +482,11 @@ impl Story {
         if self.random.random_bool(0.8) {
             self.note("failover");
             self.cluster.fail_over();
+            if self.has_faults {
+                self.cluster.note_fault();
+                self.judge.set_time(self.cluster.now());
+                self.judge.note_fault();
+            }
         } else {
             self.note("new backup");
             self.cluster.refill_backup();

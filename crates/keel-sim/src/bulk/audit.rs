@@ -1,5 +1,8 @@
 //! What the tables must hold once a round's faults are over, and at the end of the run.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddrV4;
+
 use keel_functions::Flow;
 use keel_state::{Member, ShardId, Side, Slot, Standing};
 
@@ -34,11 +37,15 @@ impl World {
 
     /// Flows expire, and then their ports have rested. The log must then account for every block that was used.
     pub(super) fn empty_tables(&mut self, leap: Nanos) -> Verdict {
+        let bulk = self.rig.bulk();
+        let in_use = bulk.flows.iter().filter(|it| it.released_in == bulk.round).filter_map(|it| it.external);
+        let (in_use, began_at) = (BTreeSet::from_iter(in_use), self.now);
         for _ in 0..3 {
             self.bulk().begin_round();
             self.leap_with_backups(leap)?;
             self.audit()?;
         }
+        self.expect_whole_rests(in_use, began_at)?;
         self.wait_for_empty_tables()?;
         let bulk = self.rig.bulk();
         bulk.log.iter().try_for_each(|log| log.check(&self.timeline, &mut self.coverage))?;
@@ -48,11 +55,34 @@ impl World {
         Ok(())
     }
 
+    /// To a node a leap may be a jump of its clock, and so counts towards no rest (rule 9). These `ports` were in use at `used_at`.
+    fn expect_whole_rests(&mut self, mut ports: BTreeSet<SocketAddrV4>, used_at: Nanos) -> Verdict {
+        let (rest, ended_at) = (self.setup.timeouts.rest, self.now);
+        if used_at + rest > self.now {
+            self.run_for(used_at + rest - self.now)?;
+            self.records().for_each(|it| _ = ports.remove(&it.external()));
+            if let Some(port) = ports.first() {
+                return broken(Promise::Uniqueness, format!("the rest of {port} is cut short"));
+            }
+        }
+        self.run_for((ended_at + rest + SECOND).saturating_sub(self.now))?;
+        match self.records().find(|it| it.is_resting()) {
+            Some(record) => broken(Promise::Recovery, format!("{record:?} rests for too long")),
+            None => Ok(()),
+        }
+    }
+
+    /// The owners'.
+    fn records(&self) -> impl Iterator<Item = &Flow> {
+        let stores = self.setup.shards().filter_map(|shard| self.owner_of(shard)?.store(shard));
+        stores.flat_map(|store| store.records_from(Slot(0))).map(|(_, record)| record)
+    }
+
     /// The owners' records of flows that have not ended, each with its number.
     fn live_records(&self) -> impl Iterator<Item = (usize, &Flow)> {
-        let stores = self.setup.shards().filter_map(|shard| self.owner_of(shard)?.store(shard));
-        let records = stores.flat_map(|store| store.records_from(Slot(0))).map(|(_, record)| record);
-        records.filter(|record| is_live(record)).map(|record| (Hosts::flow_to(*record.remote().ip()), record))
+        self.records()
+            .filter(|record| is_live(record))
+            .map(|record| (Hosts::flow_to(*record.remote().ip()), record))
     }
 
     fn overdue_flow(&self) -> Option<usize> {

@@ -50,7 +50,7 @@ struct Accepted {
 pub struct Bulk {
     pub(super) hosts: Hosts,
     pub(super) flows: Vec<Known>,
-    round: u32,
+    pub(super) round: u32,
     shares_ports: bool,
     backlog: usize,
     /// For how many rounds after the last that it was used in nobody else may have a port.

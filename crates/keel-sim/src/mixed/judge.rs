@@ -189,12 +189,7 @@ impl Mixed {
             jumped: scene.timeline.jumped(),
         };
         let legs = &mut self.journeys[usize::from(decision.id)].legs;
-        let is_looped = legs.len() > 1;
         let leg = legs.last_mut().expect("there is always one");
-        // While its table is full, Keel draws a hairpin's identification at random, and may draw one that is in use.
-        if verdict == Err(DropReason::BadFragment) && is_looped {
-            return Ok(());
-        }
         if leg.judged.replace((now, decision)).is_some() {
             return broken(Promise::FailClosed, format!("{:?} was judged twice", leg.letter));
         }
@@ -371,8 +366,6 @@ impl Mixed {
         let seen = if self.is_nat64 { clat::as_nat44(side, bytes) } else { Some(bytes.to_vec()) };
         let Some(bytes) = seen.as_deref() else { return wrong(Promise::Survival, "a mistranslated packet") };
         let id = id_of(bytes);
-        let has_looped = self.journeys.get(usize::from(id)).is_some_and(|it| it.legs.len() > 1);
-        let bytes = &if has_looped { quoting_id(bytes, id) } else { bytes.to_vec() };
         let (Some(piece), Some(Journey { legs, .. })) =
             (Piece::parse(bytes), self.journeys.get_mut(usize::from(id)))
         else {
@@ -381,6 +374,9 @@ impl Mixed {
         let Some(number) = legs.iter().rposition(|leg| leg.judged.is_some()) else {
             return wrong(Promise::FailClosed, "a packet that was never judged whole");
         };
+        // An error that Keel makes of a hairpin's second half quotes the identification that the first half left with.
+        let first = legs[0].left.as_ref().filter(|_| number > 0 && legs[0].letter.error.is_none());
+        let quoted_id = first.map_or(id, |left| left.identification);
         let leg = &mut legs[number];
         let (moment, decision) = leg.judged.expect("it was just found");
         scene.note_release(moment.shard);
@@ -402,7 +398,7 @@ impl Mixed {
         let Some((due_side, due)) = leg.due(decision, ends.unwrap_or(addresses)) else {
             return wrong(Promise::FailClosed, "a packet that was dropped");
         };
-        let whole = due.build(id);
+        let whole = quoting_id(&due.build(id), quoted_id);
         let left = leg.left.get_or_insert(Left {
             identification: piece.header.identification,
             letter: ends.map(|_| due.clone()),

@@ -61,7 +61,7 @@ pub fn mark_of(headers: &[u8]) -> [u16; 2] {
     [4, headers.len() - 2].map(|at| word_at(headers, at))
 }
 
-/// A packet, or if it is an error, one whose quote has the host's identification. The first half of a hairpin gives it another.
+/// A packet, or if it is an error, one whose quote has this identification.
 pub fn quoting_id(bytes: &[u8], id: PacketId) -> Vec<u8> {
     let (mut bytes, at) = (bytes.to_vec(), IP_HEADER + TRANSPORT_HEADER);
     if Piece::parse(&bytes).is_some_and(|it| it.header.protocol == IpNumber::ICMP && it.offset == 0)

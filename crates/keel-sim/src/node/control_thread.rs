@@ -140,15 +140,13 @@ impl World {
     fn note_rightful_cuts(&mut self, member: Member) {
         let cuts = &self.running(member).cuts;
         let [is_parted, suspects] = [Cut::Partition, Cut::Suspected].map(|it| cuts.contains(&it));
-        if cuts.iter().any(|it| matches!(it, Cut::Shards(_))) {
-            self.running(member).troubled_until = self.now;
-        }
-        if !is_parted && !suspects {
+        let has_stopped = cuts.iter().any(|it| matches!(it, Cut::Shards(_)));
+        if !is_parted && !suspects && !has_stopped {
             return;
         }
         let absences = self.timeline.silences.absences(self.now, member.node.index(), &self.nodes);
         let (now, process) = (self.now, self.running(member));
-        if suspects && absences.len() >= 2 {
+        if suspects && absences.len() >= 2 || has_stopped && !absences.is_empty() {
             process.troubled_until = now;
         }
         if is_parted && absences.len() >= 2 && absences.contains(&Absence::CutOff) {

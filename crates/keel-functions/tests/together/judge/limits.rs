@@ -73,7 +73,7 @@ impl Judge {
         }
     }
 
-    fn has_small_table(&self) -> bool {
+    pub(super) fn has_small_table(&self) -> bool {
         self.terms.settings.flows.max == SMALL_TABLE
     }
 

@@ -3,6 +3,7 @@
 mod limits;
 mod log;
 mod ports;
+mod sleep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
@@ -70,6 +71,7 @@ pub struct Flow {
     former_until: f64,
     /// Once it has ended: until when its port surely rests, and by when that is surely free of it.
     pub rest: Option<[f64; 2]>,
+    sleep: Option<sleep::Sleep>,
 }
 
 /// Who a packet from outside is for, if it opens a flow.
@@ -95,6 +97,7 @@ pub struct Judge {
     /// The subscriber of each flow that has opened from inside since the story last waited.
     openers: Vec<String>,
     log: log::Log,
+    fault: Option<sleep::Fault>,
     pub occasions: BTreeSet<String>,
 }
 
@@ -112,6 +115,7 @@ impl Judge {
             paired,
             openers,
             log,
+            fault: None,
             occasions,
         }
     }
@@ -138,8 +142,9 @@ impl Judge {
             let Flow { ends, deadline, former_until, .. } = self.flows[at];
             self.may_go_on.extend((deadline < former_until).then_some(ends));
             self.end_at(at, deadline);
+            self.let_sleep(at);
         }
-        self.flows.retain(|it| it.rest.is_none_or(|[_, free]| now < free));
+        self.flows.retain(|it| it.sleep.is_some() || it.rest.is_none_or(|[_, free]| now < free));
         self.former_forwards.retain(|&(_, free)| now < free);
     }
 
@@ -148,17 +153,15 @@ impl Judge {
         let old = std::mem::replace(&mut self.terms, terms);
         self.addresses.extend(self.terms.offered());
         self.note_new_pools(&old);
+        let is_same = self.flows.iter().all(|it| Self::timeout_by(&old, it) == self.timeout(it));
+        self.fault.iter_mut().for_each(|it| it.has_same_timeouts &= is_same);
     }
 
     /// Ends the flows that the policy would not let open, and returns how many.
     pub fn rejudge(&mut self) -> usize {
-        let is_allowed = |flow: &Flow| {
-            self.terms.subscriber(&flow.ends).as_ref() == Some(&flow.subscriber)
-                && flow.prefix.is_none_or(|it| self.terms.nat64_prefixes().contains(&it))
-                && self.terms.allows_far_end(flow.opener, &flow.ends)
-                && self.may_open_again(flow.opener, flow)
-        };
-        let forbidden = Vec::from_iter(self.live().filter(|it| !is_allowed(it)).map(|it| it.ends));
+        let is_allowed = |flow: &Flow| self.is_allowed(flow);
+        let forbidden = self.live().chain(self.sleepers()).filter(|it| !is_allowed(it));
+        let forbidden = Vec::from_iter(forbidden.map(|it| it.ends));
         let may_go_on = self.live().filter(|it| {
             self.now < it.former_until
                 && !is_allowed(it)
@@ -169,6 +172,14 @@ impl Judge {
         forbidden.len()
     }
 
+    /// Whether the policy would let it open.
+    fn is_allowed(&self, flow: &Flow) -> bool {
+        self.terms.subscriber(&flow.ends).as_ref() == Some(&flow.subscriber)
+            && flow.prefix.is_none_or(|it| self.terms.nat64_prefixes().contains(&it))
+            && self.terms.allows_far_end(flow.opener, &flow.ends)
+            && self.may_open_again(flow.opener, flow)
+    }
+
     /// Whether the NAT and the rules let `side` open a flow on the ports of a live one.
     fn may_open_again(&self, side: Side, flow: &Flow) -> bool {
         let invited = Some(flow.external).filter(|_| side == Outside && flow.port != Port::Untranslated);
@@ -177,6 +188,7 @@ impl Judge {
     }
 
     pub fn end(&mut self, chosen: &[Ends]) {
+        self.end_sleepers(chosen);
         while let Some(at) = self.find(|it| chosen.contains(&it.ends)) {
             self.end_at(at, self.now);
         }
@@ -208,10 +220,13 @@ impl Judge {
     }
 
     /// Judges a packet from inside, or the first half of a hairpin.
-    pub fn outbound(&mut self, packet: Packet, fate: Fate) {
+    pub fn outbound(&mut self, packet: Packet, fate: Fate, has_woken: bool) {
         let (prefix, remote) = self.terms.far_end(packet.to);
         let ends = Ends { protocol: packet.protocol, realm: packet.realm, inside: packet.from, remote };
         let leaving = |from| Ok(Packet { from, to: remote, realm: None, ..packet });
+        if !self.check_waking(&ends, packet, fate, has_woken) {
+            return;
+        }
         let known = self.find(|it| it.ends == ends);
         if let Some(at) = known {
             if fate.is_ok() {
@@ -353,6 +368,7 @@ impl Judge {
         prefix: Option<Ipv6Addr>,
         segment: Option<Segment>,
     ) {
+        self.end_sleepers(&[ends]);
         let (mut former_until, mut is_unclear, mut may_wait) = (0.0, false, false);
         if let Some(at) = self.find(|it| it.ends == ends) {
             let old = &self.flows[at];
@@ -391,6 +407,7 @@ impl Judge {
             deadline: 0.0,
             former_until,
             rest: None,
+            sleep: None,
         };
         flow.deadline = self.now + self.timeout(&flow);
         self.note_port_in_use(&flow);
@@ -406,7 +423,11 @@ impl Judge {
     }
 
     fn timeout(&self, flow: &Flow) -> f64 {
-        let timeouts = &self.terms.class(&flow.ends).timeouts;
+        Self::timeout_by(&self.terms, flow)
+    }
+
+    fn timeout_by(terms: &Terms, flow: &Flow) -> f64 {
+        let timeouts = &terms.class(&flow.ends).timeouts;
         match flow.ends.protocol {
             Protocol::Tcp if matches!(flow.state, State::Open | State::Closing) => timeouts.tcp_s,
             Protocol::Tcp => timeouts.tcp_transitory_s,

@@ -16,7 +16,7 @@ const LONGEST_STEP: u16 = 8192;
 pub struct Identifications {
     /// By era, source, destination and whether it is TCP: each that has left, with the version that its packet wrote.
     used: HashMap<(u32, [Ipv4Addr; 2], bool), Vec<Use>>,
-    /// Shards that have had no room for the record of counters. Each of their owners may count alone.
+    /// Shards that have had no room for the record of counters, as only format 15 can. Each of their owners may count alone.
     pub crowded: HashSet<ShardId>,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use keel_cluster::Readiness;
-use keel_state::{Epoch, Member, ShardId, Side};
+use keel_state::{Epoch, FaultKind, Member, ShardId, Side};
 
 use crate::parts::core::either;
 use crate::scene::Scene;
@@ -32,6 +32,8 @@ struct Stretch {
     jumped: Nanos,
     /// What the breaks before that came to.
     breaks: Nanos,
+    /// Whether they may have come to an outage, or may have fallen short of one.
+    is_in_doubt: bool,
     /// Whether it has since been seen not to serve.
     is_interrupted: bool,
     /// By side: until when a fault may have kept packets from any of its owners. For the inside, any break or failover counts.
@@ -50,11 +52,18 @@ impl Service {
         let now = scene.nodes[scene.member.node.index()].clock(scene.now);
         let copies =
             either!(&process.workers[scene.worker].core, it => Vec::from_iter(it.engine.liveness(now)));
+        let credited: Vec<_> = either!(&process.workers[scene.worker].core, it => {
+            let latest = it.engine.credits().rev().take_while(|(at, ..)| now.since(*at).as_nanos() < TURN.into());
+            latest.filter(|(.., credit)| credit.kind == FaultKind::Stop).map(|(_, shard, _)| shard).collect()
+        });
         for copy in copies.iter().filter(|it| it.owns) {
             let (epoch, stretch) = (scene.adopted[&copy.shard].epoch, self.up_to_now(copy.shard, scene));
             let stretches = self.0.entry(copy.shard).or_default();
             if is_routed && copy.committing && !copy.retained_log_full {
-                stretches.insert(epoch, stretch);
+                // Breaks that may have come to an outage have done so if the owner has just made up for one. They then add to no other.
+                let is_over = stretch.is_in_doubt && credited.contains(&copy.shard);
+                let settled = Stretch { breaks: 0, is_in_doubt: false, ..stretch };
+                stretches.insert(epoch, if is_over { settled } else { stretch });
             } else if let Some((_, last)) = stretches.range_mut(..=epoch).next_back() {
                 (last.is_interrupted, last.cut_until) = (true, stretch.cut_until);
             }
@@ -81,6 +90,7 @@ impl Service {
             seen_at: scene.now,
             jumped: scene.timeline.jumped(),
             breaks: 0,
+            is_in_doubt: false,
             is_interrupted: false,
             cut_until: [process.parted_until.max(process.troubled_until), process.parted_until],
         };
@@ -103,10 +113,16 @@ impl Service {
             cut_until[Side::Inside as usize] = scene.now;
         }
         match breaks < SHORTEST_OUTAGE {
-            true => Stretch { began_at: last.began_at, breaks, cut_until, ..fresh },
+            true => Stretch {
+                began_at: last.began_at,
+                breaks,
+                is_in_doubt: last.is_in_doubt && breaks > 0,
+                cut_until,
+                ..fresh
+            },
             false if gap >= TURN + SHORTEST_OUTAGE + IDLE_TURN => Stretch { cut_until, ..fresh },
             // The sum is the most that they can have come to. If they fell short of an outage, the next break adds to them.
-            false => Stretch { breaks: SHORTEST_OUTAGE - 1, cut_until, ..fresh },
+            false => Stretch { breaks: SHORTEST_OUTAGE - 1, is_in_doubt: true, cut_until, ..fresh },
         }
     }
 }
