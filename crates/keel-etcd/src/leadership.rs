@@ -1,11 +1,18 @@
 //! Requests that move etcd's leader.
 
+use std::cmp::Reverse;
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::client::{Contact, in_time};
-use crate::{Error, Etcd};
+use crate::relay::call_election;
+use crate::{Error, Etcd, Listed, Membership, server_in};
+
+/// Once most members have answered, each further one is waited for this long.
+const STRAGGLING: Duration = Duration::from_millis(2);
 
 /// A member of etcd, as the other members know it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +59,44 @@ impl Etcd {
             Ok(())
         })
         .await
+    }
+
+    /// If the leader was on a `server` that has failed, has the others elect another without waiting for their timeout. That timeout
+    /// can then be long, and it is what an idle etcd spends its time on. The peer ports of an etcd that Keel does not run are left alone.
+    ///
+    /// Most members must answer and still follow that leader, or a node that is cut off could depose one that is well. Every node
+    /// that hears the same members chooses the same heir. To Raft this is a handover, which is safe at any time.
+    pub async fn replace_leader_on(&self, server: Ipv4Addr) -> Result<(), Error> {
+        let voters: Vec<_> = self.listed().into_iter().filter(|it| it.votes).collect();
+        let suspect = voters.iter().find(|it| server_in(&it.peer.url) == Some(server));
+        let managed = self.member_at(server).filter(|it| it.membership == Membership::Managed);
+        let Some((Listed { peer: leader, .. }, managed)) = suspect.zip(managed) else { return Ok(()) };
+        let ask = |mut client: etcd_client::Client| in_time(async move { Ok(client.status().await?) });
+        let mut asked: JoinSet<_> = self.members().iter().map(|member| ask(member.client())).collect();
+        let mut followers = Vec::new();
+        loop {
+            let answer = match 2 * followers.len() > voters.len() {
+                true => timeout(STRAGGLING, asked.join_next()).await.ok().flatten(),
+                false => asked.join_next().await,
+            };
+            let Some(answer) = answer else { break };
+            let Ok(Ok(status)) = answer else { continue };
+            let Some((id, etcd_id)) = status.header().map(|it| (it.member_id(), it.cluster_id())) else {
+                continue;
+            };
+            if id == status.leader() {
+                return Ok(());
+            }
+            let voter = voters.iter().find(|it| it.peer.id == id && status.leader() == leader.id);
+            followers.extend(voter.map(|it| (status.raft_index(), &it.peer, status.raft_term(), etcd_id)));
+        }
+        let best = followers.iter().max_by_key(|(committed, heir, ..)| (*committed, Reverse(heir.id)));
+        match best.filter(|_| 2 * followers.len() > voters.len()) {
+            Some(&(_, heir, term, etcd_id)) => {
+                call_election(etcd_id, [leader, heir], term, managed.tls.as_ref()).await
+            }
+            None => Ok(()),
+        }
     }
 
     /// Has the leader hand over to a member at one of the `candidates`' peer URLs, and returns all members once the new

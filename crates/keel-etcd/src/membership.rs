@@ -9,7 +9,7 @@ use std::sync::Arc;
 use etcd_client::Client;
 
 use crate::client::{Member, in_time, lock};
-use crate::{Error, Etcd, server_in};
+use crate::{End, Error, Etcd, server_in};
 
 /// What the endpoints of an [`Etcd`] are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,8 @@ pub struct Listed {
     pub endpoint: Option<String>,
     /// If not, it is a learner.
     pub votes: bool,
+    /// Its id, and where it takes the other members' messages.
+    pub peer: End,
 }
 
 impl Member {
@@ -56,6 +58,7 @@ impl Member {
             },
             endpoint: member.client_urls().first().cloned(),
             votes: !member.is_learner(),
+            peer: End { id: member.id(), url: member.peer_urls().first().cloned().unwrap_or_default() },
         };
         let etcd_id = answer.header().map_or(0, |header| header.cluster_id());
         Ok((etcd_id, answer.members().iter().map(listed).collect()))

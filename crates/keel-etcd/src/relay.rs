@@ -22,6 +22,8 @@ const VERSION: &str = "3.4.0";
 const PROPOSAL: i32 = 2;
 /// `MsgHeartbeat` and its answer.
 const HEARTBEATS: [i32; 2] = [8, 9];
+/// `MsgTimeoutNow`, with which a leader hands over: the receiver stands for election at once, and the others do not wait to vote.
+const STAND_NOW: i32 = 14;
 /// As in etcd's own transport. More are dropped.
 const MOST_WAITING: usize = 4096;
 
@@ -38,10 +40,14 @@ struct Envelope {
     /// Zero in a message that only keeps the stream alive.
     #[prost(uint64, tag = "2")]
     to: u64,
+    #[prost(uint64, tag = "3")]
+    from: u64,
+    #[prost(uint64, tag = "4")]
+    term: u64,
 }
 
 /// A member that a relay joins to others.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct End {
     /// Its id.
     pub id: u64,
@@ -84,6 +90,18 @@ impl Relay {
         }
         Ok(Self { _tasks: tasks })
     }
+}
+
+/// Has the `heir` stand for election in place of the `leader` of this `term`. In any later term it does nothing.
+pub(crate) async fn call_election(
+    etcd_id: u64,
+    [leader, heir]: [&End; 2],
+    term: u64,
+    tls: Option<&Tls>,
+) -> Result<(), Error> {
+    let message = Envelope { kind: STAND_NOW, to: heir.id, from: leader.id, term }.encode_to_vec();
+    let carrier = Carrier { http: Http::new(tls)?, etcd_id };
+    carrier.request(Method::POST, "", leader, heir, message.into()).await.map(drop)
 }
 
 impl Carrier {
@@ -171,12 +189,12 @@ mod tests {
             let mut answer = Vec::new();
             if request.starts_with("GET /raft/stream/message/2 ") {
                 for message in [PROPOSAL, PROPOSAL, BEAT, BEAT, BEAT, VOTE]
-                    .map(|kind| Envelope { kind, to: 2 }.encode_to_vec())
+                    .map(|kind| Envelope { kind, to: 2, from: 1, term: 1 }.encode_to_vec())
                 {
                     answer.extend((message.len() as u64).to_be_bytes().into_iter().chain(message));
                 }
             } else if request.starts_with("POST") {
-                let mut message = vec![0; Envelope { kind: VOTE, to: 2 }.encoded_len()];
+                let mut message = vec![0; Envelope { kind: VOTE, to: 2, from: 1, term: 1 }.encoded_len()];
                 reader.read_exact(&mut message)?;
                 let Envelope { kind, .. } = Envelope::decode(&message[..])?;
                 _ = posted.send(kind);

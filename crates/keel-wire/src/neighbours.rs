@@ -494,6 +494,10 @@ impl Neighbours {
         let avoided = Vec::from_iter(
             self.over_ipv4().filter(|it| it.link.is_avoided()).map(|it| (it.side, it.router.address)),
         );
+        // Each wake-up costs more than all that is done in it.
+        if self.neighbours.iter().any(|it| it.session.deadline() <= since_start(now)) {
+            self.neighbours.iter_mut().for_each(|it| it.session.hasten(since_start(now)));
+        }
         for (neighbour, source_port) in
             self.neighbours.iter_mut().zip((FIRST_BFD_SOURCE_PORT..=u16::MAX).cycle())
         {

@@ -4,9 +4,9 @@
 //! Only a shard's holders may decide its next entry, but a [`Proposal`] is safe whoever sends it, and whenever. The node
 //! learns the outcome from heartbeats, as does any whose map is [behind](super::catch_up).
 
-use keel_state::{Cause, Entry, Member, ShardId, Standing, Time};
+use keel_state::{Cause, Entry, Member, NodeId, ShardId, Standing, Time};
 
-use super::{Action, Control, REWRITES_AT_ONCE};
+use super::{Control, REWRITES_AT_ONCE};
 use crate::detector::Peer;
 use crate::{Proposal, Rewrite};
 
@@ -38,10 +38,14 @@ impl Control {
         let turn = self.delegations % writers.clone().count().max(1);
         let writer = writers.map(|peer| peer.member.node).nth(turn);
         if let Some(writer) = writer.filter(|_| !urgent.is_empty()) {
-            self.delegated = Some((writer, self.proposals(&urgent).swap_remove(0)));
+            self.delegate_to(writer, &urgent);
             self.delegations += 1;
-            self.answers_due.push(writer);
         }
+    }
+
+    pub(super) fn delegate_to(&mut self, writer: NodeId, rewrites: &[Rewrite]) {
+        self.delegated = Some((writer, self.proposals(rewrites).swap_remove(0)));
+        self.answers_due.push(writer);
     }
 
     /// A store that went backwards would take the swaps of a node with an old map, and only this node may know that it did.
@@ -55,7 +59,7 @@ impl Control {
                 && new.owner == from
         };
         if self.store_is_behind == Some(false) && proposal.rewrites.iter().all(is_its_failover) {
-            self.actions.push_back(Action::Propose(proposal));
+            self.pool.add(proposal);
         }
     }
 

@@ -99,15 +99,18 @@ impl Control {
         self.review_reach(now, lost);
     }
 
-    fn propose(&mut self, now: Time, rewrites: Vec<Rewrite>) {
+    fn propose(&mut self, now: Time, mut rewrites: Vec<Rewrite>) {
         // Where heartbeats are punctual etcd is too, and an answer is overdue sooner.
         let retry = RETRY.min(self.timers().timeout() / 2);
+        let writer = self.pool_with_others(now, &mut rewrites);
         if self.pace.admits(now, &rewrites, retry) {
-            let proposals: Vec<_> =
-                rewrites.chunks(REWRITES_AT_ONCE).flat_map(|it| self.proposals(it)).collect();
-            self.actions.extend(proposals.into_iter().map(Action::Propose));
-            if !self.reaches_store || self.writes_late {
-                self.delegate(now, &rewrites);
+            if let Some(writer) = writer {
+                self.delegate_to(writer, &rewrites);
+            } else {
+                self.actions.extend(self.proposals(&rewrites).into_iter().map(Action::Propose));
+                if !self.reaches_store || self.writes_late {
+                    self.delegate(now, &rewrites);
+                }
             }
         }
         self.actions.extend(self.pace.probes(now).then_some(Action::ProbeStore));
@@ -116,16 +119,8 @@ impl Control {
         }
     }
 
-    /// One, unless etcd would refuse so many operations at once.
     pub(super) fn proposals(&self, rewrites: &[Rewrite]) -> Vec<Proposal> {
-        let mut failovers: Vec<_> = rewrites.iter().flat_map(|rewrite| self.evictions(rewrite)).collect();
-        failovers.sort();
-        failovers.dedup();
-        if 2 * rewrites.len() + failovers.len() <= OPERATIONS_AT_ONCE {
-            vec![Proposal { rewrites: rewrites.to_vec(), failovers }]
-        } else {
-            rewrites.chunks(rewrites.len().div_ceil(2)).flat_map(|half| self.proposals(half)).collect()
-        }
+        proposals(rewrites, &|rewrite| self.evictions(rewrite))
     }
 
     fn evictions(&self, rewrite: &Rewrite) -> Vec<Failover> {
@@ -138,4 +133,22 @@ impl Control {
         let evicted = holders.filter(|&member| evicts && !rewrite.new.is_holder(member));
         evicted.map(|member| Failover { member, life: life(member) }).collect()
     }
+}
+
+/// As few as etcd's limit on operations allows.
+pub(super) fn proposals(
+    rewrites: &[Rewrite],
+    evictions: &impl Fn(&Rewrite) -> Vec<Failover>,
+) -> Vec<Proposal> {
+    let of_chunk = |rewrites: &[Rewrite]| {
+        let mut failovers: Vec<_> = rewrites.iter().flat_map(evictions).collect();
+        failovers.sort();
+        failovers.dedup();
+        if 2 * rewrites.len() + failovers.len() <= OPERATIONS_AT_ONCE {
+            vec![Proposal { rewrites: rewrites.to_vec(), failovers }]
+        } else {
+            rewrites.chunks(rewrites.len().div_ceil(2)).flat_map(|half| proposals(half, evictions)).collect()
+        }
+    };
+    rewrites.chunks(REWRITES_AT_ONCE).flat_map(of_chunk).collect()
 }

@@ -98,6 +98,12 @@ impl Control {
         now.since(*self.precedence.wanted_since.get_or_insert(now)) < head_start && self.is_lighter()
     }
 
+    /// Whether a lost peer has lately replaced a node of this side, and so is alive and reaches etcd.
+    pub(super) fn has_rival_writers(&self) -> bool {
+        let is_theirs = |node: &NodeId| self.sides.get(node) == Some(&Side::Theirs);
+        self.precedence.replaced_at.keys().any(|(writer, replaced)| is_theirs(writer) && !is_theirs(replaced))
+    }
+
     /// Whether the lost peers may have etcd's majority, and a write might still get there.
     fn may_be_deaf_to_store(&self, now: Time) -> bool {
         let is_unanswered = |cut_at| self.precedence.store_heard_at <= cut_at + self.timers().heartbeat();

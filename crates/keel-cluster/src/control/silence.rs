@@ -11,7 +11,7 @@ use super::Control;
 use crate::detector::Peer;
 
 /// So many peers do not miss their turns together by chance.
-const MANY: usize = 3;
+pub(super) const MANY: usize = 3;
 /// A zone's last heartbeat comes up to a beat after that of the first peer to be lost, whose failover should not wait for it.
 const QUIET_BEATS: u32 = 4;
 

@@ -28,7 +28,7 @@ pub struct ManagedEtcd {
     #[serde(default = "number::<_, 120>")]
     pub remove_after_s: u64,
     /// Between the leader's heartbeats. An election begins after five.
-    #[serde(default = "number::<_, 5>")]
+    #[serde(default = "number::<_, 10>")]
     pub heartbeat_ms: u64,
 }
 

@@ -15,6 +15,10 @@ use crate::config::{EtcdHost, EtcdPort};
 use crate::process::block_on;
 
 const HEARTBEATS_IN_ELECTION: u64 = 5;
+/// Whenever etcd wakes, a thread of Go's runtime looks at it every 20 µs for a while. So the kernel may put off etcd's timers by a
+/// tenth of a heartbeat, which saves half of its wake-ups.
+const SLACKS_IN_HEARTBEAT: u64 = 10;
+const LONGEST_SLACK_NS: u64 = 1_000_000;
 const TUNING: [&str; 7] = [
     // Without these, a member that returns would depose a healthy leader.
     "--pre-vote",
@@ -69,10 +73,12 @@ impl RunEtcd {
             membership: Membership::Managed,
             tls: host.tls.clone(),
         };
+        let slack = LONGEST_SLACK_NS.min(host.etcd.heartbeat_ms * 1_000_000 / SLACKS_IN_HEARTBEAT);
         let mut peers = ChangingPeers::new(host)?;
         let start = block_on(guard.wait(Some(&mut peers)))?;
         let settings = guard.prepare(start)?;
         supervisor::start(peers.into_listener(), config)?;
+        nix::sys::prctl::set_timerslack(slack)?;
         guard.member.exec(settings)
     }
 }

@@ -20,9 +20,9 @@ const TRIAL_WRITE_EVERY: usize = 15;
 const MEMBERS_EVERY: Duration = Duration::from_secs(1);
 /// A member that has had no leader at so many looks in a row is not merely in an election.
 const LEADERLESS_LOOKS: u32 = 3;
-const OWN_MEMBER_EVERY: Duration = Duration::from_millis(100);
+const OWN_MEMBER_EVERY: Duration = Duration::from_millis(200);
 /// Longer than an election.
-const OWN_MEMBER_PATIENCE: Duration = Duration::from_millis(400);
+const OWN_MEMBER_PATIENCE: Duration = Duration::from_millis(300);
 const CENSUS_EVERY: Duration = Duration::from_secs(2);
 /// An attendant that has been silent at so many of those in a row is not merely starting.
 const UNATTENDED_LOOKS: u32 = 3;

@@ -201,6 +201,8 @@ async fn serve(mut config: Config, function: Parts) -> Result<()> {
     let (proposals, proposed) = tokio::sync::mpsc::channel(PROPOSALS);
     let alone = Arc::new(tokio::sync::Notify::new());
     tokio::spawn(store::step_down_when_alone(etcd.clone(), *me.address.ip(), alone.clone()));
+    let (failed, failures) = tokio::sync::mpsc::channel(PROPOSALS);
+    tokio::spawn(store::replace_failed_leaders(etcd.clone(), failures));
     let probe = Arc::new(tokio::sync::Notify::new());
     tokio::spawn(store::probe(etcd.clone(), probe.clone(), to_control_thread.clone()));
     let (claims, unsent) = tokio::sync::mpsc::channel(1);
@@ -221,6 +223,7 @@ async fn serve(mut config: Config, function: Parts) -> Result<()> {
         proposals,
         claims,
         alone,
+        failed,
         probe,
         behind,
         policy_mail,

@@ -151,6 +151,15 @@ pub(super) async fn step_down_when_alone(etcd: Etcd, server: Ipv4Addr, alone: Ar
     }
 }
 
+/// Replaces etcd's leader whenever it was on a server that has `failed`.
+pub(super) async fn replace_failed_leaders(etcd: Etcd, mut failed: Receiver<Ipv4Addr>) {
+    while let Some(server) = failed.recv().await {
+        let etcd = etcd.clone();
+        // If this fails, the members' own timeout does the same.
+        tokio::spawn(async move { etcd.replace_leader_on(server).await });
+    }
+}
+
 /// Puts back a registration that etcd has lost, so that a node which starts later finds this one and asks it.
 fn stay_registered(etcd: &Etcd, stored: &Contents, me: &Registration) {
     if stored.registrations.iter().all(|other| other.member.node != me.member.node) {

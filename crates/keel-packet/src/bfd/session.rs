@@ -6,6 +6,8 @@ use super::{Control, Diagnostic, State};
 
 /// The least interval to advertise while down (section 6.8.3).
 const SLOW_INTERVAL: Duration = Duration::from_secs(1);
+/// Jitter shortens an interval to no less than this share (section 6.8.7).
+const LEAST_PERCENT: u32 = 75;
 
 /// Whether this end is fit to be a next hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,6 +191,13 @@ impl Session {
         Some(self.control())
     }
 
+    /// Makes the next packet due at once, if jitter might have done so.
+    pub fn hasten(&mut self, now: Duration) {
+        if self.due_after(LEAST_PERCENT).is_some_and(|earliest| earliest <= now) {
+            self.sent_at = None;
+        }
+    }
+
     /// When [`poll`](Self::poll) next has something to do. It may lie in the past.
     pub fn deadline(&self) -> Duration {
         let answer = (self.owes_final || self.announcements > 0).then_some(Duration::ZERO);
@@ -232,6 +241,13 @@ impl Session {
 
     /// Section 6.8.7.
     fn transmit_deadline(&self) -> Option<Duration> {
+        // Where one late packet would end the session, every packet goes at least a tenth early.
+        let most_percent = if self.multiplier == 1 { 90 } else { 100 };
+        self.due_after(LEAST_PERCENT + (self.jitter >> 16) % (most_percent - LEAST_PERCENT + 1))
+    }
+
+    /// When so many `percent` of the interval will have passed since the last packet, unless no more are wanted.
+    fn due_after(&self, percent: u32) -> Option<Duration> {
         let Some(sent_at) = self.sent_at else { return Some(Duration::ZERO) };
         // The other end expects the old rate until it has confirmed a slower one.
         let mut interval = match self.is_up() {
@@ -245,9 +261,6 @@ impl Session {
             }
             interval = interval.max(control.required_min_rx);
         }
-        // Where one late packet would end the session, every packet goes at least a tenth early.
-        let most_percent = if self.multiplier == 1 { 90 } else { 100 };
-        let percent = 75 + (self.jitter >> 16) % (most_percent - 75 + 1);
         Some(sent_at + interval * percent / 100)
     }
 

@@ -15,8 +15,10 @@ use tracing::info;
 use super::report::Report;
 use crate::config::{EtcdHost, EtcdPort};
 
-/// Two election timeouts: 50 ms by default, and many round trips.
-const HEARTBEATS_IN_A_TRY: u64 = 10;
+/// An election timeout: 50 ms by default, and many round trips.
+const HEARTBEATS_IN_A_TRY: u64 = 5;
+/// Each try costs both members a request, so one that reaches all is followed by a rest as long as so many.
+const TRIES_IN_A_REST: u32 = 4;
 /// After fewer tries TCP has hardly backed off. A link that is only lossy seldom fails so many in a row, and a relay would slow it.
 const MISSED_IN_A_CUT: u64 = 10;
 /// A member opens a stream again once that has been silent for five seconds, and so ends the relay's part.
@@ -45,6 +47,9 @@ pub(super) async fn watch(host: &EtcdHost, report: impl AsyncFn() -> Option<Repo
                 let ends = ends.map(|(id, server)| End { id, url: host.url(EtcdPort::Peers, server) });
                 tokio::spawn(relay(own.etcd_id, ends, host.tls.clone(), host.name_of(seat.server)));
             }
+        }
+        if missed.is_empty() {
+            sleep(TRIES_IN_A_REST * patience).await;
         }
     }
 }

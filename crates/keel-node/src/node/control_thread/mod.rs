@@ -7,12 +7,15 @@ mod history;
 mod links;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use keel_cluster::Command::{Adopt, Meet};
-use keel_cluster::{Action, Claim, Control, Layout, Placement, Proposal, Readiness, Registration};
+use keel_cluster::{
+    Action, Claim, Control, Health, Layout, Placement, Proposal, Readiness, Registration, Verdict,
+};
 use keel_etcd::{Contents, Update};
 use keel_io::wait_readable;
 use keel_packet::bfd::Permit;
@@ -70,6 +73,8 @@ pub(super) struct Ends {
     pub claims: tokio::sync::mpsc::Sender<Claim>,
     /// Told when the node loses contact with its last peer.
     pub alone: Arc<tokio::sync::Notify>,
+    /// Told the server of each peer that has failed.
+    pub failed: tokio::sync::mpsc::Sender<Ipv4Addr>,
     pub probe: Arc<tokio::sync::Notify>,
     /// Told when the node hears of a later policy than it has.
     pub behind: Arc<tokio::sync::Notify>,
@@ -443,7 +448,7 @@ impl ControlThread {
                 Action::Claim(claim) => drop(self.ends.claims.try_send(claim)),
                 Action::ProbeStore => self.ends.probe.notify_waiters(),
                 Action::Alone => self.ends.alone.notify_waiters(),
-                Action::Record(verdict) => self.history.judge(now, verdict, self.control.members()),
+                Action::Record(verdict) => self.record(now, verdict),
             }
         }
         let permit = match self.control.readiness() {
@@ -455,6 +460,13 @@ impl ControlThread {
         if let Some(next_hops) = self.neighbours.run(now, permit) {
             self.tell_workers(|| Command::NextHops(next_hops.clone()));
         }
+    }
+
+    fn record(&mut self, now: Time, verdict: Verdict) {
+        self.history.judge(now, verdict, self.control.members());
+        let failed =
+            self.control.members().get(verdict.member.node).filter(|_| verdict.health == Health::Failed);
+        failed.inspect(|node| _ = self.ends.failed.try_send(*node.address.ip()));
     }
 
     fn command_workers(&mut self, now: Time, command: keel_cluster::Command) {
