@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use keel_packet::{Headers, Protocol};
 use keel_state::{Record, ShardTime, Side, Slot, Store};
-use zerocopy::transmute;
 
-use crate::flow::{Class, index_for};
+use crate::flow::{Class, Typed, contents, index_for};
 use crate::{Filtering, Flow, Layout, Middlebox, Occupancy, State};
 
 /// The most that [`join`] inserts.
@@ -21,34 +20,68 @@ pub(crate) const RECORDS: usize = 2;
 /// These records end with their last flow. But every record has a deadline, so theirs is put off by this much.
 const KEEP: Duration = Duration::from_secs(86_400);
 const ANYONE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
-/// A mapping has these bits where a flow counts its bytes.
+/// Bits of [`Sharing::marks`].
 const NEEDS_FULL_REST: u64 = 1;
 const LETS_IN_CALLED: u64 = 1 << 1;
 const LETS_IN_ANYONE: u64 = 1 << 2;
+/// The record's contents are [`Forwarding`].
 const IS_FORWARD: u64 = 1 << 3;
+
+contents! {
+    /// What a mapping or a permit has.
+    pub(crate) struct Sharing {
+        /// How many flows it counts, those that sleep included.
+        flows: u64,
+        marks: u64,
+        deadline: ShardTime,
+        /// The last different addresses that its endpoint has opened flows to, the latest first. Only a mapping with
+        /// endpoint-independent filtering remembers them.
+        called: [u32; 6],
+    }
+}
+
+contents! {
+    /// What the mapping of a static forward has.
+    pub(crate) struct Forwarding {
+        /// How many flows have its port.
+        pub flows: u64,
+        marks: u64,
+        pub deadline: ShardTime,
+        unused: [u32; 6],
+    }
+}
+
+/// A mapping or a permit.
+pub(crate) type SharedPort<L> = Typed<Sharing, L>;
+/// The record by which a static forward has its port.
+pub(crate) type ForwardRecord<L> = Typed<Forwarding, L>;
 
 /// The mapping of an inside endpoint, which may be resting.
 pub(crate) fn of<L: Layout>(
     state: &mut State<'_, L>,
     protocol: Protocol,
     inside: L::End,
-) -> Option<(Slot, Flow<L>)> {
-    find(state, Side::Inside, &Flow::aside_for(inside, Class::Mapping, protocol as u8, [ANYONE; 2]))
+) -> Option<(Slot, SharedPort<L>)> {
+    SharedPort::find(
+        state,
+        Side::Inside,
+        &Flow::aside_for(inside, Class::Mapping, protocol as u8, [ANYONE; 2]),
+    )
 }
 
 /// The mapping of a flow's inside endpoint, found with no transaction.
-pub(crate) fn shared_by<'a, L: Layout>(
-    store: &'a Store<Flow<L>, Occupancy>,
+pub(crate) fn shared_by<L: Layout>(
+    store: &Store<Flow<L>, Occupancy>,
     flow: &Flow<L>,
-) -> Option<&'a Flow<L>> {
-    let (index, sought) = (index_for(Side::Inside), records_of(Filtering::EndpointIndependent, flow).next()?);
-    store.record_with(index, sought.key(index))
+) -> Option<SharedPort<L>> {
+    let index = index_for(Side::Inside);
+    store.record_with(index, mapping_of(flow).key(index)).copied().map(SharedPort::of)
 }
 
 /// The same in a transaction that does not read it.
-pub(crate) fn peek<'a, L: Layout>(state: &'a State<'_, L>, flow: &Flow<L>) -> Option<&'a Flow<L>> {
-    let (index, sought) = (index_for(Side::Inside), records_of(Filtering::EndpointIndependent, flow).next()?);
-    state.peek(state.find(index, sought.key(index))?)
+pub(crate) fn peek<L: Layout>(state: &State<'_, L>, flow: &Flow<L>) -> Option<SharedPort<L>> {
+    let index = index_for(Side::Inside);
+    state.peek(state.find(index, mapping_of(flow).key(index))?).copied().map(SharedPort::of)
 }
 
 /// For how long no flow has joined a mapping, or left it to sleepers.
@@ -79,7 +112,7 @@ pub(crate) fn inviter<L: Layout>(
 }
 
 /// The mapping of the port that a packet from outside is for, unless it rests.
-pub(crate) fn at<L: Layout>(state: &mut State<'_, L>, headers: &Headers) -> Option<Flow<L>> {
+pub(crate) fn at<L: Layout>(state: &mut State<'_, L>, headers: &Headers) -> Option<SharedPort<L>> {
     live_at(state, headers, Class::Mapping, ANYONE)
 }
 
@@ -88,44 +121,50 @@ fn live_at<L: Layout>(
     headers: &Headers,
     class: Class,
     remote: SocketAddrV4,
-) -> Option<Flow<L>> {
+) -> Option<SharedPort<L>> {
     let sought = Flow::aside(class, headers.protocol() as u8, [ANYONE, headers.destination, remote]);
-    find(state, Side::Outside, &sought).map(|(_, record)| record).filter(|record| !record.is_resting())
+    SharedPort::find(state, Side::Outside, &sought)
+        .map(|(_, record)| record)
+        .filter(|record| !record.is_resting())
 }
-
-/// The last different addresses that an endpoint has opened flows to, the latest first. A mapping has them where a flow has
-/// its connection.
-type Called = [u32; 6];
 
 impl<L: Layout> Flow<L> {
     /// Whether it is a mapping that has lately opened a flow to `remote`. Only those with endpoint-independent filtering remember.
     pub fn has_called(&self, remote: impl Into<IpAddr>) -> bool {
-        let IpAddr::V4(remote) = remote.into() else { return false };
-        let called: Called = transmute!(self.tcp);
+        let (IpAddr::V4(remote), called) = (remote.into(), SharedPort::of(*self).contents().called) else {
+            return false;
+        };
         self.class() == Class::Mapping && !remote.is_unspecified() && called.contains(&remote.to_bits())
-    }
-
-    /// The mapping of a static forward. Its external end stands as its remote one too, so that its inside end may have others.
-    pub(crate) fn of_forward(protocol: Protocol, inside: SocketAddrV4, external: SocketAddrV4) -> Self {
-        let mut record = Self::aside(Class::Mapping, protocol as u8, [inside, external, external]);
-        record.bytes = IS_FORWARD;
-        record
     }
 
     /// Whether it is the record by which a static forward has its port.
     #[inline]
     pub fn is_forward(&self) -> bool {
-        self.class() == Class::Mapping && self.bytes & IS_FORWARD != 0
+        self.class() == Class::Mapping && SharedPort::of(*self).contents().marks & IS_FORWARD != 0
+    }
+}
+
+impl<L: Layout> ForwardRecord<L> {
+    /// One with no flows. Its external end stands as its remote one too, so that its inside end may have other mappings.
+    pub fn between(protocol: Protocol, inside: SocketAddrV4, external: SocketAddrV4) -> Self {
+        let keys = Flow::aside(Class::Mapping, protocol as u8, [inside, external, external]);
+        Self::new(keys, Forwarding { flows: 0, marks: IS_FORWARD, deadline: ShardTime(0), unused: [0; 6] })
+    }
+}
+
+impl<L: Layout> SharedPort<L> {
+    /// How many flows it counts, those that sleep included.
+    pub fn flows(&self) -> u64 {
+        self.contents().flows
     }
 
-    /// Whether a mapping has had a flow whose port would rest for all of `nat.port_rest_s`.
-    pub(crate) fn needs_full_rest(&self) -> bool {
-        self.bytes & NEEDS_FULL_REST != 0
+    /// Whether it has had a flow whose port would rest for all of `nat.port_rest_s`.
+    pub fn needs_full_rest(&self) -> bool {
+        self.contents().marks & NEEDS_FULL_REST != 0
     }
 
-    /// Of a mapping.
-    pub(crate) fn filtering(&self) -> Filtering {
-        match self.bytes & (LETS_IN_CALLED | LETS_IN_ANYONE) {
+    pub fn filtering(&self) -> Filtering {
+        match self.contents().marks & (LETS_IN_CALLED | LETS_IN_ANYONE) {
             LETS_IN_CALLED => Filtering::AddressDependent,
             LETS_IN_ANYONE => Filtering::EndpointIndependent,
             _ => Filtering::AddressAndPortDependent,
@@ -133,37 +172,58 @@ impl<L: Layout> Flow<L> {
     }
 }
 
-fn note_call<L: Layout>(mapping: &mut Flow<L>, remote: Ipv4Addr) {
-    let mut called: Called = transmute!(mapping.tcp);
-    let displaced = called.iter().position(|&it| it == remote.to_bits()).unwrap_or(called.len() - 1);
-    called[..=displaced].rotate_right(1);
-    called[0] = remote.to_bits();
-    mapping.tcp = transmute!(called);
-}
+impl Sharing {
+    /// Before its first flow.
+    fn new(filtering: Filtering) -> Self {
+        let marks = match filtering {
+            Filtering::AddressAndPortDependent => 0,
+            Filtering::AddressDependent => LETS_IN_CALLED,
+            Filtering::EndpointIndependent => LETS_IN_ANYONE,
+        };
+        Self { flows: 0, marks, deadline: ShardTime(0), called: [0; 6] }
+    }
 
-/// Counts a new flow. If it has a mapping already, the `filtering` must be that one's.
-pub(crate) fn join<L: Layout>(state: &mut State<'_, L>, filtering: Filtering, flow: &Flow<L>) {
-    let marks = match filtering {
-        Filtering::AddressAndPortDependent => 0,
-        Filtering::AddressDependent => LETS_IN_CALLED,
-        Filtering::EndpointIndependent => LETS_IN_ANYONE,
-    };
-    for mut fresh in records_of(filtering, flow) {
-        let found = find(state, Side::Inside, &fresh);
-        fresh.tally = found.map_or(0, |(_, record)| record.tally) + 1;
-        fresh.bytes = found.map_or(marks, |(_, record)| record.bytes);
-        fresh.deadline = state.now().after(KEEP);
-        if filtering == Filtering::EndpointIndependent {
-            fresh.tcp = found.map_or(fresh, |(_, record)| record).tcp;
-            if flow.opener() == Side::Inside {
-                note_call(&mut fresh, *flow.as_ipv4().remote().ip());
+    fn note_call(&mut self, remote: Ipv4Addr) {
+        let mut carried = remote.to_bits();
+        for address in &mut self.called {
+            carried = std::mem::replace(address, carried);
+            if carried == remote.to_bits() {
+                break;
             }
         }
-        match found {
-            Some((slot, _)) => state.update(slot, &fresh),
-            None => _ = state.insert(&fresh).expect("the caller has checked for room"),
-        }
     }
+}
+
+/// Counts a new flow in the mapping that its inside end has `found`, or else in a new one. The `filtering` must be that mapping's.
+pub(crate) fn join<L: Layout>(
+    state: &mut State<'_, L>,
+    found: Option<Slot>,
+    filtering: Filtering,
+    flow: &Flow<L>,
+) {
+    count_in(state, found, mapping_of(flow), filtering, flow);
+    if filtering == Filtering::AddressDependent {
+        let (permit, index) = (permit_of(flow), index_for(Side::Inside));
+        count_in(state, state.find(index, permit.key(index)), permit, filtering, flow);
+    }
+}
+
+/// Counts a new `flow` in the record with these `keys`, which may have been `found`.
+#[inline(always)]
+fn count_in<L: Layout>(
+    state: &mut State<'_, L>,
+    found: Option<Slot>,
+    keys: Flow<L>,
+    filtering: Filtering,
+    flow: &Flow<L>,
+) {
+    let mut sharing =
+        found.map_or(Sharing::new(filtering), |slot| SharedPort::of(state.get(slot)).contents());
+    (sharing.flows, sharing.deadline) = (sharing.flows + 1, state.now().after(KEEP));
+    if filtering == Filtering::EndpointIndependent && flow.opener() == Side::Inside {
+        sharing.note_call(*flow.as_ipv4().remote().ip());
+    }
+    state.put(found, &SharedPort::new(keys, sharing)).expect("the caller has checked for room");
 }
 
 /// Counts a flow that has ended, and returns its mapping if that has no others.
@@ -171,21 +231,23 @@ pub(crate) fn leave<L: Layout>(
     state: &mut State<'_, L>,
     flow: &Flow<L>,
     needs_full_rest: bool,
-) -> Option<(Slot, Flow<L>)> {
+) -> Option<(Slot, SharedPort<L>)> {
     let mut unused = None;
-    for sought in records_of(Filtering::AddressDependent, flow) {
+    for keys_for in [mapping_of, permit_of] {
         // It outlives its flows, unless bad memory has changed its count. The backups have that count too, and would each stop in turn.
-        let Some((slot, mut record)) = find(state, Side::Inside, &sought) else { continue };
-        record.tally = record.tally.saturating_sub(1);
-        record.bytes |= u64::from(needs_full_rest) * NEEDS_FULL_REST;
+        let Some((slot, mut record)) = SharedPort::find(state, Side::Inside, &keys_for(flow)) else {
+            continue;
+        };
+        let (unused_ms, sharing) = (unused_ms(state.now(), &record), record.contents_mut());
+        sharing.flows = sharing.flows.saturating_sub(1);
+        sharing.marks |= u64::from(needs_full_rest) * NEEDS_FULL_REST;
         // The sleepers may be the last to end, and its port's rest must not count from before this flow's time.
         if state.has_sleepers() || flow.is_asleep() {
             let slept_ms = if flow.is_asleep() { flow.slept_ms(state.now()) } else { 0 };
-            let unused_ms = unused_ms(state.now(), &record);
-            record.deadline = record.deadline.plus_millis(unused_ms.saturating_sub(slept_ms).max(0) as u32);
+            sharing.deadline = sharing.deadline.plus_millis(unused_ms.saturating_sub(slept_ms).max(0) as u32);
         }
         match record.class() {
-            _ if record.tally > 0 => state.update(slot, &record),
+            _ if record.flows() > 0 => state.update(slot, &record),
             Class::Mapping => unused = Some((slot, record)),
             _ => state.remove(slot),
         }
@@ -197,19 +259,26 @@ pub(crate) fn leave<L: Layout>(
 }
 
 /// Puts off the deadline of a mapping or a permit that is in use.
-pub(crate) fn keep<L: Layout>(state: &mut State<'_, L>, slot: Slot, mut record: Flow<L>) {
-    record.deadline = state.now().after(KEEP);
-    state.update(slot, &record);
+pub(crate) fn keep<L: Layout>(state: &mut State<'_, L>, slot: Slot, record: Flow<L>) {
+    state.update(slot, &record.with_deadline(state.now().after(KEEP)));
 }
 
-fn records_of<L: Layout>(filtering: Filtering, flow: &Flow<L>) -> impl Iterator<Item = Flow<L>> {
+/// The keys of a flow's mapping.
+#[inline(always)]
+fn mapping_of<L: Layout>(flow: &Flow<L>) -> Flow<L> {
+    keys_of(flow, Class::Mapping, ANYONE)
+}
+
+/// And of its permit.
+#[inline(always)]
+fn permit_of<L: Layout>(flow: &Flow<L>) -> Flow<L> {
+    keys_of(flow, Class::Permit, SocketAddrV4::new(*flow.as_ipv4().remote().ip(), 0))
+}
+
+#[inline(always)]
+fn keys_of<L: Layout>(flow: &Flow<L>, class: Class, remote: SocketAddrV4) -> Flow<L> {
     let ends = flow.as_ipv4();
-    let record = |class, remote| {
-        flow.of_same_host(class, flow.protocol() as u8, [ends.inside(), ends.external(), remote])
-    };
-    let permit = record(Class::Permit, SocketAddrV4::new(*ends.remote().ip(), 0));
-    std::iter::once(record(Class::Mapping, ANYONE))
-        .chain((filtering == Filtering::AddressDependent).then_some(permit))
+    flow.of_same_host(class, flow.protocol_number(), [ends.inside(), ends.external(), remote])
 }
 
 /// The record that has the key which `sought` has for packets from `side`.

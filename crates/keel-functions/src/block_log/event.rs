@@ -3,21 +3,58 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_packet::Endpoint;
+use keel_state::ShardTime;
 use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
-use crate::flow::Class;
+use crate::flow::{Class, Typed, contents};
 use crate::plan::Sinks;
 use crate::{Flow, Layout, SubscriberName, Wide};
 
 pub(super) const NOBODY: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
-/// So much of a record's tally is the sinks that it waits for. The rest of a block's is the skew at its last event.
-pub(super) const SINK_BITS: u32 = 16;
 /// Of a date or a number, where the record has no room for 64.
 const BITS: u32 = 48;
 
-pub(super) fn waits_for<L: Layout>(record: &Flow<L>) -> Sinks {
-    Sinks(record.tally & ((1 << SINK_BITS) - 1))
+contents! {
+    /// What a block's record has, and an event's. The one becomes the other.
+    pub(super) struct Logged {
+        /// The [`Sinks`] that its event waits for.
+        pub sinks: u16,
+        /// Of a block: the low 48 bits of the skew at its last event.
+        skew_ms: [u16; 3],
+        /// When the block was assigned. The event of a flow has here what its keys have displaced.
+        pub since_ms: u64,
+        pub deadline: ShardTime,
+        pub stamp: Stamp,
+    }
+}
+
+contents! {
+    /// What the record that counts a shard's events has. The skew is its external end.
+    struct Noted {
+        /// These two have the era in their low [`BITS`]. Above those are the seconds from its start to `punctual_from_ms`.
+        era_from_ms: u64,
+        era_after: u64,
+        deadline: ShardTime,
+        stamp: Stamp,
+    }
+}
+
+pub(super) type LogRecord<L> = Typed<Logged, L>;
+
+impl Logged {
+    pub fn waits_for(self) -> Sinks {
+        Sinks(self.sinks.into())
+    }
+
+    pub fn skew_ms(self) -> i64 {
+        let [low, middle, high] = self.skew_ms.map(i64::from);
+        (high << 48 | middle << 32 | low << 16) >> 16
+    }
+
+    pub fn set_skew_ms(&mut self, skew_ms: i64) {
+        self.skew_ms = [0, 16, 32].map(|shift| (skew_ms >> shift) as u16);
+    }
 }
 
 /// A record is reported as it is, but that of an IPv4 subscriber needs only its first line.
@@ -124,39 +161,30 @@ pub enum LogEntry {
     Checkpoint(Checkpoint),
 }
 
-/// The last entry that a record was reported as. It lies where a flow tracks TCP.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
+/// The last entry that a record was reported as.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C, packed(4))]
 pub(super) struct Stamp {
     pub log_ms: u64,
     pub number: u64,
     pub time_ms: u64,
 }
 
-impl Stamp {
-    pub fn of<L: Layout>(record: &Flow<L>) -> Self {
-        zerocopy::transmute!(record.tcp)
-    }
-
-    pub fn put_on<L: Layout>(self, record: &mut Flow<L>) {
-        record.tcp = zerocopy::transmute!(self);
-    }
-}
-
 impl LogEntry {
     /// The entry in a report, and the sinks that it is for.
     pub fn from_report(report: &[u8]) -> Option<(Self, Sinks)> {
-        let record = record_in(report)?;
-        let Stamp { log_ms, number, time_ms } = Stamp::of(&record);
+        let record = LogRecord::of(record_in(report)?);
+        let (Stamp { log_ms, number, time_ms }, sinks) =
+            (record.contents().stamp, record.contents().waits_for());
         let serial = Serial { log_ms, number };
         let happenings = [Happening::Assigned, Happening::Held, Happening::Released];
         let happening = match record.class() {
             Class::Event => *happenings.get(usize::from(record.protocol_number()))?,
-            Class::Block if waits_for(&record).0 != 0 => Happening::Held,
+            Class::Block if sinks.0 != 0 => Happening::Held,
             Class::EventCount => return Some((Self::Checkpoint(unpack(&record)), Sinks::DISK)),
             _ => return None,
         };
-        Some((Self::Event(BlockEvent::about(&record, happening, time_ms), serial), waits_for(&record)))
+        Some((Self::Event(BlockEvent::about(&record, happening, time_ms), serial), sinks))
     }
 
     /// `None` for a checkpoint.
@@ -176,28 +204,27 @@ impl BlockEvent {
     }
 
     /// The time takes the place of a remote end, which makes it a part of both keys.
-    pub(super) fn to_record<L: Layout>(self) -> Flow<L> {
+    pub(super) fn to_record<L: Layout>(self) -> LogRecord<L> {
         let time = SocketAddrV4::new(Ipv4Addr::from_bits((self.time_ms >> 16) as u32), self.time_ms as u16);
         self.record(Class::Event, self.happening as u8, time)
     }
 
     /// The record that stands for the block while it is held.
-    pub(super) fn to_block<L: Layout>(self) -> Flow<L> {
+    pub(super) fn to_block<L: Layout>(self) -> LogRecord<L> {
         self.record(Class::Block, 0, NOBODY)
     }
 
-    fn record<L: Layout>(self, class: Class, number: u8, remote: SocketAddrV4) -> Flow<L> {
+    fn record<L: Layout>(self, class: Class, number: u8, remote: SocketAddrV4) -> LogRecord<L> {
         let network = self.subscriber.network();
         // Only a confirmation can name a subscriber that the layout cannot hold, and it then matches no record.
         let inside = L::End::of((network.addr(), self.block.port()).into()).unwrap_or(NOBODY.into());
-        let mut record = Flow::aside_for(inside, class, number, [self.block, remote])
-            .with_subscriber_length(network.prefix_len());
-        record.bytes = self.since_ms;
-        record
+        let keys = Flow::aside_for(inside, class, number, [self.block, remote]);
+        let contents = Logged { since_ms: self.since_ms, ..Logged::new_zeroed() };
+        LogRecord::new(keys.with_subscriber_length(network.prefix_len()), contents)
     }
 
-    pub(super) fn about<L: Layout>(block: &Flow<L>, happening: Happening, time_ms: u64) -> Self {
-        let (since_ms, subscriber) = (block.bytes, block.subscriber_name());
+    pub(super) fn about<L: Layout>(block: &LogRecord<L>, happening: Happening, time_ms: u64) -> Self {
+        let (since_ms, subscriber) = (block.contents().since_ms, block.subscriber_name());
         Self { time_ms, happening, since_ms, subscriber, block: block.as_ipv4().external() }
     }
 }
@@ -207,21 +234,24 @@ pub(super) fn count_keys<L: Layout>(external: SocketAddrV4) -> Flow<L> {
     Flow::aside(Class::EventCount, 0, [NOBODY, external, NOBODY])
 }
 
-/// The skew is the external end. The two counters hold the era, and the seconds from its start to `punctual_from_ms`.
+/// The record that counts the events, with no deadline.
 pub(super) fn pack(Checkpoint { time_ms, last, punctual_from_ms, era, skew_ms, .. }: Checkpoint) -> Flow {
-    let mut record =
-        count_keys(SocketAddrV4::new(Ipv4Addr::from_bits((skew_ms >> 16) as u32), skew_ms as u16));
+    let keys = count_keys(SocketAddrV4::new(Ipv4Addr::from_bits((skew_ms >> 16) as u32), skew_ms as u16));
     let punctual_s = punctual_from_ms.saturating_sub(era.from_ms).div_ceil(1000).min(u32::MAX.into());
-    record.tally = low_bits(era.from_ms) | punctual_s << BITS;
-    record.bytes = low_bits(era.after) | punctual_s >> 16 << BITS;
-    Stamp { log_ms: last.log_ms, number: last.number, time_ms }.put_on(&mut record);
-    record
+    let noted = Noted {
+        era_from_ms: low_bits(era.from_ms) | punctual_s << BITS,
+        era_after: low_bits(era.after) | punctual_s >> 16 << BITS,
+        deadline: ShardTime(0),
+        stamp: Stamp { log_ms: last.log_ms, number: last.number, time_ms },
+    };
+    *Typed::new(keys, noted)
 }
 
 pub(super) fn unpack<L: Layout>(record: &Flow<L>) -> Checkpoint {
-    let Stamp { log_ms, number, time_ms } = Stamp::of(record);
-    let era = Era { from_ms: low_bits(record.tally), after: low_bits(record.bytes) };
-    let punctual_s = record.tally >> BITS | record.bytes >> BITS << 16;
+    let Noted { era_from_ms, era_after, stamp: Stamp { log_ms, number, time_ms }, .. } =
+        Typed::of(*record).contents();
+    let era = Era { from_ms: low_bits(era_from_ms), after: low_bits(era_after) };
+    let punctual_s = era_from_ms >> BITS | era_after >> BITS << 16;
     let skew = record.as_ipv4().external();
     Checkpoint {
         time_ms,

@@ -8,12 +8,11 @@ use std::net::SocketAddr;
 use keel_packet::Protocol;
 use keel_packet::nat64::Prefix;
 use keel_state::{Exit, Side};
-use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, transmute};
 
-use super::event::{Stamp, record_in, report_of};
+use super::event::{LogRecord, Logged, Stamp, record_in, report_of};
 use super::{REPEAT, has_twin, keep_for};
-use crate::flow::Class;
-use crate::layout::Place;
+use crate::flow::{Class, Place};
 use crate::plan::{LogPlan, Sinks};
 use crate::{DropReason, Flow, Layout, State, SubscriberName, Wide, mapping};
 
@@ -85,10 +84,11 @@ impl FlowEvent {
     /// The flow that opened.
     pub fn flow(&self) -> OpenedFlow {
         let mut flow: Flow<Wide> = transmute!(self.0);
-        Displaced::swap_with(transmute!(flow.bytes), &mut flow);
+        let Logged { since_ms: displaced, stamp, .. } = LogRecord::of(flow).contents();
+        Displaced::swap_with(transmute!(displaced), &mut flow);
         let [inside, external, remote] = flow.listed_ends();
         OpenedFlow {
-            time_ms: Stamp::of(&flow).time_ms,
+            time_ms: stamp.time_ms,
             subscriber: flow.subscriber_name(),
             protocol: flow.protocol(),
             opener: flow.opener(),
@@ -124,20 +124,21 @@ pub(crate) fn publish<L: Layout>(state: &mut State<'_, L>, time_ms: u64, ticket:
         let (mut event, [a, b, c, d, e, f, ..]) = (*flow, ticket.to_le_bytes());
         let flags = flow.beside(Class::Event, OPENED).flags;
         let keys = Displaced { address: [a, b, c, d], port: [e, f], protocol: OPENED, flags };
-        event.bytes = transmute!(keys.swap_with(&mut event));
-        event
+        let displaced: u64 = transmute!(keys.swap_with(&mut event));
+        let mut logged = Logged::new_zeroed();
+        (logged.since_ms, logged.stamp) = (displaced, Stamp { log_ms: 0, number: 0, time_ms });
+        (logged.sinks, logged.deadline) = (Sinks::COLLECTOR.0 as u16, state.now().after(REPEAT[0]));
+        LogRecord::new(event, logged)
     };
     let mut candidates = (0..).map(|step| with_ticket(ticket.wrapping_add(step)));
-    let mut event = candidates.find(|it| !has_twin(state, it)).expect("there are more tickets than records");
-    Stamp { log_ms: 0, number: 0, time_ms }.put_on(&mut event);
-    (event.tally, event.deadline) = (Sinks::COLLECTOR.0, state.now().after(REPEAT[0]));
+    let event = candidates.find(|it| !has_twin(state, it)).expect("there are more tickets than records");
     state.insert(&event).expect("the caller has checked for room");
     state.emit(Exit::Report, report_of(&event));
 }
 
 pub(crate) fn confirm<L: Layout>(state: &mut State<'_, L>, event: &FlowEvent) {
     let (sought, _) = Flow::<L>::read_from_prefix(&event.0).expect("no layout is wider");
-    let found = mapping::find(state, Side::Inside, &sought);
+    let found = LogRecord::find(state, Side::Inside, &sought);
     if let Some((slot, record)) =
         found.filter(|(_, it)| FlowEvent::from_report(report_of(it)) == Some(*event))
     {

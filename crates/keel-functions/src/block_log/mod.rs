@@ -19,9 +19,8 @@ use keel_state::{Exit, Side, Slot};
 
 use self::count::Count;
 pub use self::event::{BlockEvent, Checkpoint, Era, Happening, LogEntry, Serial};
-use self::event::{NOBODY, Stamp, report_of, waits_for};
+use self::event::{LogRecord, NOBODY, Stamp, report_of};
 use crate::flow::Class;
-use crate::mapping::find;
 use crate::plan::{LogPlan, Sinks};
 use crate::{DropReason, Flow, Layout, State, SubscriberName};
 
@@ -70,7 +69,7 @@ fn log_assignment<L: Layout>(
     let mut record = event.to_block::<L>();
     let stamp = count.stamp(&mut record, time_ms, Sinks(0));
     assert!(count.write(state), "the caller has checked for room");
-    record.deadline = state.now().after(RENEWAL);
+    record.contents_mut().deadline = state.now().after(RENEWAL);
     state.insert(&record).expect("the caller has checked for room");
     publish(state, None, event, stamp, log.sinks);
 }
@@ -100,7 +99,7 @@ pub(crate) fn release<L: Layout>(
     subscriber: SubscriberName,
     block: SocketAddrV4,
 ) {
-    let Some((slot, record)) = find(state, Side::Outside, &block_key(block)) else {
+    let Some((slot, record)) = LogRecord::find(state, Side::Outside, &block_key(block)) else {
         // It was held when the log began, and has not had its turn in the `switch`.
         let mut count = Count::read(state, now_ms);
         let (since_ms, happening, stamp) = (count.began_ms(), Happening::Released, count.next(now_ms));
@@ -109,11 +108,11 @@ pub(crate) fn release<L: Layout>(
         return publish(state, None, event, stamp, sinks);
     };
     if let Some((held, sinks)) = BlockEvent::from_report(report_of(&record)) {
-        publish(state, None, held, Stamp::of(&record), sinks);
+        publish(state, None, held, record.contents().stamp, sinks);
     }
     let mut count = Count::read(state, now_ms);
     // The block's last event may be from a node whose calendar was ahead by less than a step.
-    let time_ms = count.date_of(Stamp::of(&record)).map_or(now_ms, |last_ms| last_ms.max(now_ms));
+    let time_ms = count.date_of(record.contents().stamp).map_or(now_ms, |last_ms| last_ms.max(now_ms));
     let stamp = count.next(time_ms);
     count.write(state);
     publish(state, Some(slot), BlockEvent::about(&record, Happening::Released, time_ms), stamp, sinks);
@@ -121,31 +120,31 @@ pub(crate) fn release<L: Layout>(
 
 /// Reports that a block is still held, or does so again. IPFIX has no such event.
 pub(crate) fn renew<L: Layout>(state: &mut State<'_, L>, now_ms: u64, slot: Slot) {
-    let mut record = state.get(slot);
+    let mut record = LogRecord::of(state.get(slot));
     let mut count = Count::read(state, now_ms);
     let due_ms = count.renewal_due_ms(&record);
     if now_ms > due_ms + count::LEEWAY.as_millis() as u64 {
         count.note_lateness();
     }
-    if waits_for(&record).0 == 0 {
-        let since_ms = Some(record.bytes).filter(|&since_ms| since_ms <= now_ms).unwrap_or(0);
+    if record.contents().sinks == 0 {
+        let since_ms = Some(record.contents().since_ms).filter(|&since_ms| since_ms <= now_ms).unwrap_or(0);
         let earliest_ms = now_ms.saturating_sub(CATCH_UP.as_millis() as u64).max(since_ms);
         count.stamp(&mut record, due_ms.clamp(earliest_ms, now_ms), Sinks::DISK);
     }
     count.write(state);
-    record.deadline = state.now().after(age(&record, now_ms).clamp(REPEAT[0], REPEAT[1]));
+    record.contents_mut().deadline = state.now().after(age(&record, now_ms).clamp(REPEAT[0], REPEAT[1]));
     state.update(slot, &record);
     state.emit(Exit::Report, report_of(&record));
 }
 
 /// Reports an event again.
 pub(crate) fn repeat<L: Layout>(state: &mut State<'_, L>, sinks: Sinks, now_ms: u64, slot: Slot) {
-    let mut record = state.get(slot);
+    let mut record = LogRecord::of(state.get(slot));
     // Only the collector can wait. A report may be lost in every failover, however old the event is by then, and
     // `keel who` has a gap until the disks have it.
-    let is_on_disks = !Sinks(record.tally).has(Sinks::DISK);
+    let is_on_disks = !record.contents().waits_for().has(Sinks::DISK);
     let wait = if is_on_disks { age(&record, now_ms).clamp(REPEAT[0], REPEAT[1]) } else { REPEAT[0] };
-    record.deadline = state.now().after(wait);
+    record.contents_mut().deadline = state.now().after(wait);
     // The operator may have taken the collector out of the configuration.
     if keep_for(state, slot, record, sinks.0) {
         state.emit(Exit::Report, report_of(&record));
@@ -161,8 +160,8 @@ pub(crate) fn confirm<L: Layout>(state: &mut State<'_, L>, now_ms: u64, event: &
     {
         let due_ms = Count::read(state, now_ms).renewal_due_ms(&block);
         let left = Duration::from_millis(due_ms.saturating_sub(now_ms)).min(RENEWAL);
-        block.tally &= !Sinks::DISK.0;
-        block.deadline = state.now().after(left);
+        block.contents_mut().sinks &= !Sinks::DISK.0 as u16;
+        block.contents_mut().deadline = state.now().after(left);
         state.update(slot, &block);
     }
 }
@@ -171,27 +170,27 @@ pub(crate) fn confirm<L: Layout>(state: &mut State<'_, L>, now_ms: u64, event: &
 fn find_waiting<L: Layout>(
     state: &mut State<'_, L>,
     event: &BlockEvent,
-    sought: &Flow<L>,
-) -> Option<(Slot, Flow<L>)> {
-    find(state, Side::Outside, sought).filter(|(_, record)| {
+    sought: &LogRecord<L>,
+) -> Option<(Slot, LogRecord<L>)> {
+    LogRecord::find(state, Side::Outside, sought).filter(|(_, record)| {
         BlockEvent::from_report(report_of(record)).is_some_and(|(waiting, _)| waiting == *event)
     })
 }
 
 /// Of an event, or of a block's last event.
-fn age<L: Layout>(record: &Flow<L>, now_ms: u64) -> Duration {
-    Duration::from_millis(now_ms.saturating_sub(Stamp::of(record).time_ms))
+fn age<L: Layout>(record: &LogRecord<L>, now_ms: u64) -> Duration {
+    Duration::from_millis(now_ms.saturating_sub(record.contents().stamp.time_ms))
 }
 
 /// Leaves an event waiting for no other sinks than these, and returns whether any of them still lacks it.
-fn keep_for<L: Layout>(state: &mut State<'_, L>, slot: Slot, mut event: Flow<L>, sinks: u64) -> bool {
-    event.tally &= sinks;
-    if event.tally == 0 {
+fn keep_for<L: Layout>(state: &mut State<'_, L>, slot: Slot, mut event: LogRecord<L>, sinks: u64) -> bool {
+    event.contents_mut().sinks &= sinks as u16;
+    if event.contents().sinks == 0 {
         state.remove(slot)
     } else {
         state.update(slot, &event)
     }
-    event.tally != 0
+    event.contents().sinks != 0
 }
 
 /// Whether another record has one of this one's keys.
@@ -207,12 +206,13 @@ fn publish<L: Layout>(
     sinks: Sinks,
 ) {
     // Keys must be unique, even if the calendar stands still or is set back.
-    while has_twin(state, &event.to_record()) {
+    while has_twin(state, &*event.to_record()) {
         event.time_ms += 1;
     }
     let mut record = event.to_record::<L>();
-    Stamp { time_ms: event.time_ms, ..stamp }.put_on(&mut record);
-    (record.tally, record.deadline) = (sinks.0, state.now().after(REPEAT[0]));
+    let logged = record.contents_mut();
+    logged.stamp = Stamp { time_ms: event.time_ms, ..stamp };
+    (logged.sinks, logged.deadline) = (sinks.0 as u16, state.now().after(REPEAT[0]));
     state.put(in_place_of, &record).expect("the caller has made sure of room");
     state.emit(Exit::Report, report_of(&record));
 }

@@ -10,11 +10,22 @@ use hashbrown::HashTable;
 use keel_state::{Record, ShardTime, Side, Timeout};
 
 use super::{Reserved, Scope, hash_of, is_trusted, record_for};
-use crate::flow::index_for;
+use crate::flow::{Typed, contents, index_for};
 use crate::{Layout, State, mapping};
 
 /// How many an address may have.
 const PLACES: u16 = u128::BITS as u16;
+
+contents! {
+    /// What the record of a [`Counter`] has.
+    struct OfDestination {
+        unused: u64,
+        /// Its key, and its end in the low 16 bits.
+        key_and_end: u64,
+        deadline: ShardTime,
+        also_unused: [u32; 6],
+    }
+}
 
 struct Counter {
     key: u64,
@@ -40,7 +51,8 @@ impl Busy {
             if let Some(record) =
                 slot.and_then(|it| state.peek(it)).filter(|it| it.deadline.millis_since(now) >= 0)
             {
-                let (key, end) = (record.bytes >> u16::BITS, record.bytes as u16);
+                let OfDestination { key_and_end, .. } = Typed::of(*record).contents();
+                let (key, end) = (key_and_end >> u16::BITS, key_and_end as u16);
                 busy.insert(Counter {
                     key,
                     place,
@@ -98,8 +110,9 @@ impl Busy {
             counter.left.set(run);
         }
         (counter.written_at, counter.deadline) = (state.now(), state.now().after(lifetime));
-        let mut record = record_for(scope.source, counter.place);
-        (record.bytes, record.deadline) = (key << u16::BITS | u64::from(counter.end), counter.deadline);
+        let (key_and_end, deadline) = (key << u16::BITS | u64::from(counter.end), counter.deadline);
+        let contents = OfDestination { unused: 0, key_and_end, deadline, also_unused: [0; 6] };
+        let record = *Typed::new(record_for(scope.source, counter.place), contents);
         let found = mapping::find(state, Side::Inside, &record);
         state.put(found.map(|(slot, _)| slot), &record);
         Some(Reserved { last: counter.end, left: &counter.left }.take())

@@ -22,13 +22,12 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use hashbrown::HashTable;
 use keel_state::{ShardId, ShardTime, Side, Timeout};
 use siphasher::sip::SipHasher13;
-use zerocopy::transmute;
 
 use self::busy::Busy;
-use crate::flow::Class;
+use crate::flow::{Class, Typed, contents};
 use crate::{Flow, Layout, State, mapping};
 
-/// The record has so many where a flow has its connection, and the secret in place of the count of bytes.
+/// An address's record has room for so many.
 const COUNTERS: usize = 12;
 /// The length of a run, for packets that could take the fast path.
 pub(crate) const RUN: u8 = 128;
@@ -57,13 +56,16 @@ pub(crate) enum Room {
     Ample,
 }
 
-/// The contents of an address's record.
-#[derive(Clone, Copy, PartialEq)]
-struct Counters {
-    secret: u64,
-    /// Where each one's latest run ends.
-    ends: [u16; COUNTERS],
-    deadline: ShardTime,
+contents! {
+    /// The contents of an address's record.
+    #[derive(PartialEq)]
+    struct Counters {
+        unused: u64,
+        secret: u64,
+        deadline: ShardTime,
+        /// Where each one's latest run ends.
+        ends: [u16; COUNTERS],
+    }
 }
 
 /// What a worker has last written for an address, and how much of each run is left.
@@ -184,7 +186,12 @@ impl Identifications {
         );
         let fresh = || {
             let secret = SipHasher13::new_with_keys(address.to_bits().into(), 0).hash(&self.seed);
-            Runs::spent(address, shard, Counters { secret, ends: [0; COUNTERS], deadline: now }, now)
+            Runs::spent(
+                address,
+                shard,
+                Counters { unused: 0, secret, ends: [0; COUNTERS], deadline: now },
+                now,
+            )
         };
         let runs = entry.or_insert_with(fresh).into_mut();
         if std::mem::replace(&mut runs.shard, shard) != shard {
@@ -211,13 +218,9 @@ impl Identifications {
         lifetime: Timeout,
         room: Room,
     ) -> u16 {
-        let (mut record, now) = (record_for(scope.source, 0), state.now());
+        let (record, now) = (record_for(scope.source, 0), state.now());
         let found = mapping::find(state, Side::Inside, &record);
-        let kept = found.map(|(_, it)| Counters {
-            secret: it.bytes,
-            ends: transmute!(it.tcp),
-            deadline: it.deadline,
-        });
+        let kept = found.map(|(_, it)| Typed::<Counters, L>::of(it).contents());
         if let Some(anothers) = kept.filter(|&it| it != runs.written) {
             (runs.written, runs.left) = (anothers, Default::default());
         }
@@ -230,8 +233,7 @@ impl Identifications {
             runs.left[counter].set(run);
         }
         (runs.written_at, runs.written.deadline) = (now, now.after(lifetime));
-        let Counters { secret, ends, deadline } = runs.written;
-        (record.bytes, record.tcp, record.deadline) = (secret, transmute!(ends), deadline);
+        let record = *Typed::new(record, runs.written);
         let found = found.map(|(slot, _)| slot);
         match room {
             Room::Vacancies => state.put(found, &record),

@@ -295,7 +295,7 @@ impl<L: Layout> Middlebox<L> {
         let is_in_use = match mapping {
             Some((_, mapping)) => {
                 let unattended = occupancy.unattended().on_port(protocol, mapping.as_ipv4().external());
-                mapping.tally > u64::from(unattended) + occupancy.sleeping().of(mapping.as_ipv4())
+                mapping.flows() > u64::from(unattended) + occupancy.sleeping().of(mapping.as_ipv4())
             }
             None => occupancy.attended(subscriber) > 0,
         };

@@ -11,7 +11,8 @@ use keel_packet::{Headers, Protocol};
 use keel_state::{Side, Slot};
 
 use super::Middlebox;
-use crate::{DropReason, Flow, Forward, ForwardedPort, Layout, State, flow, mapping};
+use crate::mapping::ForwardRecord;
+use crate::{DropReason, Flow, Forward, ForwardedPort, Layout, State, flow};
 
 /// A forward's record looks this often whether it is still wanted.
 const REVIEW: Duration = Duration::from_secs(5);
@@ -78,14 +79,17 @@ impl<L: Layout> Middlebox<L> {
         Forward { protocol, external, inside }: Forward,
         flows: usize,
     ) -> Result<(), DropReason> {
-        let record = Flow::<L>::of_forward(protocol, inside, external);
-        let mut record = self.plan.block_around(external.port()).map_or(record.outside_blocks(), |_| record);
-        let found = mapping::find(state, Side::Outside, &record);
+        let mut record = ForwardRecord::<L>::between(protocol, inside, external);
+        if self.plan.block_around(external.port()).is_none() {
+            record = ForwardRecord::of(record.outside_blocks());
+        }
+        let found = ForwardRecord::find(state, Side::Outside, &record);
         let (is_new_block, records) =
             (state.derived().is_block_free(external), flows + usize::from(found.is_none()));
         self.account_for_port(state, record.subscriber_name(), external, is_new_block, records)?;
-        record.tally = found.map_or(0, |(_, it)| it.tally) + flows as u64;
-        record.deadline = state.now().after(REVIEW);
+        let forwarding = record.contents_mut();
+        forwarding.flows = found.map_or(0, |(_, it)| it.contents().flows) + flows as u64;
+        forwarding.deadline = state.now().after(REVIEW);
         state.put(found.map(|(slot, _)| slot), &record).expect("there is room");
         Ok(())
     }
@@ -93,7 +97,8 @@ impl<L: Layout> Middlebox<L> {
     /// Puts off the deadline of a forward's `record`, and returns true, unless neither a flow nor the policy has that any more.
     #[cold]
     pub(super) fn keep_forward(&self, state: &mut State<'_, L>, slot: Slot, record: &Flow<L>) -> bool {
-        let is_wanted = record.tally > 0 || self.plan.lists_forward(record.as_ipv4());
+        let is_wanted =
+            ForwardRecord::of(*record).contents().flows > 0 || self.plan.lists_forward(record.as_ipv4());
         if is_wanted {
             state.update(slot, &record.with_deadline(state.now().after(REVIEW)));
         }
@@ -104,9 +109,9 @@ impl<L: Layout> Middlebox<L> {
 /// Counts a `flow` that has ended, and that shared the port of a forward.
 #[cold]
 pub(super) fn leave<L: Layout>(state: &mut State<'_, L>, flow: &Flow) {
-    let sought = Flow::<L>::of_forward(flow.protocol(), flow.inside(), flow.external());
-    if let Some((slot, mut record)) = mapping::find(state, Side::Outside, &sought) {
-        record.tally = record.tally.saturating_sub(1);
+    let sought = ForwardRecord::<L>::between(flow.protocol(), flow.inside(), flow.external());
+    if let Some((slot, mut record)) = ForwardRecord::find(state, Side::Outside, &sought) {
+        record.contents_mut().flows = record.contents().flows.saturating_sub(1);
         state.update(slot, &record);
     }
 }

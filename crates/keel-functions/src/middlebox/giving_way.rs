@@ -270,13 +270,14 @@ impl<L: Layout> Middlebox<L> {
         sleepers.iter().all(|&sleeper| {
             let Some(flow) = self.may_end(state, sleeper, spared) else { return false };
             let shortened = self.plan.timeouts_of(flow).shortened(flow);
-            let has_rested =
-                |mapping, most| self.rest(state, self.rest_left(state, flow, mapping, most)).is_none();
+            let has_rested = |mapping: Option<&Flow<L>>, most| {
+                self.rest(state, self.rest_left(state, flow, mapping, most)).is_none()
+            };
             match flow.shares_port() {
                 true => mapping::peek(state, flow).is_some_and(|it| {
                     it.as_ipv4().external() == flow.as_ipv4().external()
-                        && it.tally == sleepers.len() as u64
-                        && has_rested(Some(it), shortened.filter(|_| !it.needs_full_rest()))
+                        && it.flows() == sleepers.len() as u64
+                        && has_rested(Some(&it), shortened.filter(|_| !it.needs_full_rest()))
                 }),
                 false => !flow.holds_port() || has_rested(None, shortened),
             }

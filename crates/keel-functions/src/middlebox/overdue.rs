@@ -49,7 +49,7 @@ impl<L: Layout> Middlebox<L> {
         }
         let filtering = self.plan.class_of(flow.subscriber()).translation.map(|it| it.filtering);
         mapping::peek(state, flow).is_some_and(|it| {
-            it.tally <= state.derived().sleeping().of(it.as_ipv4()) + u64::from(!flow.is_asleep())
+            it.flows() <= state.derived().sleeping().of(it.as_ipv4()) + u64::from(!flow.is_asleep())
                 && self.plan.has_outdated_mapping(
                     &listed.marked_with_old_filtering(Some(it.filtering()) != filtering),
                 )
@@ -114,7 +114,7 @@ impl<L: Layout> Middlebox<L> {
 
     /// Whether any of the flows that a mapping or a permit counts is neither asleep nor waiting for its turn to expire.
     #[inline(never)]
-    pub(crate) fn has_live_flow(&self, state: &mut State<'_, L>, counter: &Flow<L>) -> bool {
+    pub(crate) fn has_live_flow(&self, state: &mut State<'_, L>, counter: &mapping::SharedPort<L>) -> bool {
         let port_shared_by = |flow: &Flow<L>| (flow.is_flow() && flow.shares_port()).then(|| port_of(flow));
         // Any port's flows may be among those left out. A caller that is refused can try again, and one that is let in stays in.
         if !state.list_overdue(port_shared_by) {
@@ -131,7 +131,7 @@ impl<L: Layout> Middlebox<L> {
                     && former::slots(state, flow).all(has_ended)
             })
         };
-        let awake = counter.tally.saturating_sub(state.derived().sleeping().of(counter.as_ipv4())) as usize;
+        let awake = counter.flows().saturating_sub(state.derived().sleeping().of(counter.as_ipv4())) as usize;
         let listed = state.listed_in(port);
         listed.len() < awake || listed.filter(is_waiting).take(awake).count() < awake
     }

@@ -10,6 +10,7 @@ use keel_state::{Side, Slot, Store};
 
 use super::Middlebox;
 use crate::flow::Port;
+use crate::mapping::SharedPort;
 use crate::plan::Translation;
 use crate::{
     DropReason, Filtering, Flow, Forward, Layout, Note, Occupancy, State, SubscriberName, block_log, former,
@@ -23,8 +24,8 @@ pub(super) enum Grant {
     Inherited,
     Untranslated,
     Forward(Forward),
-    /// The mapping that its inside end has.
-    Mapping(SocketAddrV4, Filtering),
+    /// The mapping that its inside end has, in this slot.
+    Mapping(SocketAddrV4, Filtering, Slot),
     /// A free port for a new mapping. A resting one that its inside end may not have again is in this slot.
     NewMapping(Translation, Option<Slot>),
     /// A free port for itself.
@@ -52,7 +53,7 @@ impl<L: Layout> Middlebox<L> {
         let Some(ended) = ended.filter(|ended| self.plan.has_subscriber_of(ended)) else { return Ok(grant) };
         let has_it = match grant {
             Grant::Untranslated => !ended.is_translated(),
-            Grant::Forward(Forward { external, .. }) | Grant::Mapping(external, _) => {
+            Grant::Forward(Forward { external, .. }) | Grant::Mapping(external, ..) => {
                 ended.shares_port() && ended.as_ipv4().external() == external
             }
             Grant::Own(translation) => {
@@ -112,7 +113,7 @@ impl<L: Layout> Middlebox<L> {
             }
             // An end has one mapping, and the flows of this one are forbidden, and wait for a `--rejudge` to end them.
             false if !is_its_own => Err(DropReason::NoFlow),
-            _ => Ok(Grant::Mapping(mapping.as_ipv4().external(), mapping.filtering())),
+            _ => Ok(Grant::Mapping(mapping.as_ipv4().external(), mapping.filtering(), slot)),
         }
     }
 
@@ -120,7 +121,7 @@ impl<L: Layout> Middlebox<L> {
     /// no forward's block.
     fn may_have_port_again(&self, state: &State<'_, L>, translation: Translation, record: &Flow<L>) -> bool {
         let (occupancy, external) = (state.derived(), record.as_ipv4().external());
-        let is_of_kind = record.is_flow() || record.filtering() == translation.filtering;
+        let is_of_kind = record.is_flow() || SharedPort::of(*record).filtering() == translation.filtering;
         is_of_kind
             && self.plan.nat.as_ref().is_some_and(|nat| !nat.is_for_forwards(external))
             && occupancy
@@ -139,7 +140,7 @@ impl<L: Layout> Middlebox<L> {
         grant: Grant,
     ) -> Result<Flow<L>, DropReason> {
         let records = 1 + mapping::RECORDS;
-        let (external, filtering) = match grant {
+        let (external, filtering, found) = match grant {
             Grant::Inherited | Grant::Untranslated => return Ok(flow),
             Grant::Forward(forward) => {
                 self.join_forward(state, forward, 1)?;
@@ -158,18 +159,18 @@ impl<L: Layout> Middlebox<L> {
                 )?)));
             }
             Grant::Mapping(..) if state.vacancies() < records => return Err(DropReason::TableFull),
-            Grant::Mapping(external, filtering) => (external, filtering),
+            Grant::Mapping(external, filtering, slot) => (external, filtering, Some(slot)),
             Grant::NewMapping(translation, resting) => {
                 let external = self.take_port(state, translation, subscriber, protocol, records)?;
                 if let Some(slot) = resting {
                     let aside = state.get(slot).set_aside();
                     state.update(slot, &aside);
                 }
-                (external, translation.filtering)
+                (external, translation.filtering, None)
             }
         };
         let flow = flow.with_port(Port::Shared(external));
-        mapping::join(state, filtering, &{ flow });
+        mapping::join(state, found, filtering, &{ flow });
         Ok(flow)
     }
 

@@ -62,7 +62,7 @@ impl<L: Layout> Middlebox<L> {
         let inviter = match self.grant(state, Side::Outside, &syn, inside, None)? {
             Grant::Untranslated if inside == external => None,
             Grant::Forward(forward) if inside == forward.inside.into() => Some(inside),
-            Grant::Mapping(port, _) if external == port.into() => Some(inside),
+            Grant::Mapping(port, ..) if external == port.into() => Some(inside),
             _ => return Err(DropReason::NoFlow),
         };
         self.plan.check_far_end(Side::Outside, external, syn.source.address())?;

@@ -79,9 +79,9 @@ pub trait Layout:
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub struct Narrow {
-    /// A flow's packets. The other classes have their own uses for this and the next.
-    pub(crate) tally: u64,
-    pub(crate) bytes: u64,
+    /// A flow's two counts, with some marks in their top bits. The other classes have [contents of their own](super::Typed) up to the addresses.
+    pub(super) packets: u64,
+    pub(super) bytes: u64,
     pub(crate) deadline: ShardTime,
     /// A flow of another protocol has its `Silence` here.
     pub(crate) tcp: Connection,
