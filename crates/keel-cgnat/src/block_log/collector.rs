@@ -17,7 +17,7 @@ use super::stand_in::StandIn;
 use super::syslog::Syslog;
 use super::transport::{Tcp, Transport, Udp};
 use super::troubles::COLLECTOR;
-use super::{Entry, Host, LocalDisk, QUEUE, Troubles, gather, runtime};
+use super::{Entry, Host, LocalDisk, QUEUE, Troubles, gather, latest, runtime};
 use crate::config::Config;
 use crate::process::calendar_ms;
 
@@ -36,8 +36,12 @@ pub(super) fn run(
     troubles: &Troubles,
 ) {
     let collector = config.log.collector.as_deref().expect("there is no such sink without a collector");
-    let replay = Replay::spooled(Spool::new(&disk.files, disk.keep_days), troubles.clone())
+    let mut replay = Replay::spooled(Spool::new(&disk.files, disk.keep_days), troubles.clone())
         .with_arrears(disk.arrears.clone());
+    match latest::events(&disk.files, calendar_ms()) {
+        Ok(events) => replay.owe(events),
+        Err(error) => tracing::warn!("the collector is not sent this disk's last events again: {error:#}"),
+    }
     deliver(
         collector,
         || connect(collector, config, me.member.node.0.into()),

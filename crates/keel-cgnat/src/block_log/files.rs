@@ -81,7 +81,7 @@ impl Files {
         let mut by_file = BTreeMap::<_, Vec<u8>>::new();
         for &(shard, entry) in entries {
             let mut line = Vec::new();
-            line::write(&mut line, self, shard, entry)?;
+            line::write(&mut line, &self.plan, &self.cluster, shard, entry)?;
             if let LogEntry::Checkpoint(checkpoint) = entry {
                 self.note_step(shard, checkpoint, &line)?;
             }

@@ -18,7 +18,7 @@ use crate::block_log::files::oldest_hour;
 use crate::block_log::hung::Progress;
 
 /// A file is read, and sent, this much at a time.
-const PAGE: u64 = 1 << 20;
+pub(super) const PAGE: u64 = 1 << 20;
 
 /// One file of the log. The hour is counted from 1970.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::{Block, Files, Search, Subject, timestamp};
+use super::{Block, Search, Subject, timestamp};
 
 /// Of `,"xxh3":"01234567"}`.
 const TRAILER_LEN: usize = 19;
@@ -87,8 +87,13 @@ struct CheckpointLine {
 }
 
 /// Adds an entry's line to `out`.
-pub(super) fn write(out: &mut Vec<u8>, files: &Files, shard: ShardId, entry: LogEntry) -> Result<()> {
-    let plan = &*files.plan;
+pub(super) fn write(
+    out: &mut Vec<u8>,
+    plan: &Plan,
+    cluster: &str,
+    shard: ShardId,
+    entry: LogEntry,
+) -> Result<()> {
     let mut line = match entry {
         LogEntry::Event(event, serial) => {
             serde_json::to_vec(&EventLine::new(plan, &event, Some(serial)).context("no such block")?)?
@@ -116,7 +121,7 @@ pub(super) fn write(out: &mut Vec<u8>, files: &Files, shard: ShardId, entry: Log
                 first_port,
                 port_block: u32::from(last_port - first_port) + 1,
                 shards: plan.shards(),
-                cluster: files.cluster.to_string(),
+                cluster: cluster.to_owned(),
             })?
         }
     };
@@ -349,8 +354,7 @@ mod tests {
     fn format_sample() {
         keel_samples::check("block-log", |_| {
             let (mut line, (shard, event)) = (Vec::new(), crate::block_log::fixtures::event(1));
-            write(&mut line, &Files::at("unused".into(), crate::block_log::fixtures::plan()), shard, event)
-                .unwrap();
+            write(&mut line, &crate::block_log::fixtures::plan(), "", shard, event).unwrap();
             [
                 String::from_utf8(line).unwrap(),
                 keel_samples::json::<EventLine>("EventLine"),

@@ -7,9 +7,11 @@ use keel_functions::Plan;
 use tokio::task::spawn_blocking;
 
 use super::arrears::Arrears;
+use super::doubt::Doubt;
 use super::inventory::{Listing, Query, Reply};
 use super::known_logs::{KnownLogs, Mark};
-use super::scrub::{Doubt, LastSeen, Shared};
+use super::last_seen::LastSeen;
+use super::shared::Shared;
 use super::{Entry, Files, Troubles};
 
 /// The work is done on other threads. [`Files`] gives up on a file that hangs.

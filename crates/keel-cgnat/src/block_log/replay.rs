@@ -76,6 +76,11 @@ impl Replay {
         Self { spool: Some((spool, troubles)), ..Self::default() }
     }
 
+    /// These are sent too, like those of an earlier connection.
+    pub fn owe(&mut self, events: Vec<BlockEvent>) {
+        self.events.owed.extend(events);
+    }
+
     pub fn with_arrears(self, arrears: Arrears) -> Self {
         Self { arrears: Some(arrears), ..self }
     }

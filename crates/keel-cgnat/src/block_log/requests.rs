@@ -57,7 +57,7 @@ pub(super) async fn connect(peer: &Registration, credentials: &Credentials) -> R
 }
 
 /// On a connection of its own. If every node's scrub kept one open, they would leave none for the operator's commands.
-pub(super) async fn ask<Q: FunctionRequest>(
+pub(crate) async fn ask<Q: FunctionRequest>(
     peer: &Registration,
     credentials: &Credentials,
     request: &Q,

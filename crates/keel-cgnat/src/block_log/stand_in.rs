@@ -1,7 +1,7 @@
 //! How nodes stand in for each other with the collector.
 //!
 //! - A node that does not get through to the collector has a peer deliver its events, and say when it has.
-//! - If none does, and a backlog is filling, the node and a peer add the events to their [arrears](super::arrears).
+//! - If none does, the node and a peer add the events to their [arrears](super::arrears). In their shard, a blackout would take them.
 //! - What a hung collector has not read is [sent again](super::replay) by the node that delivered it, which may be lost with
 //!   its disk. So a peer [keeps](super::kept) those events on its own disk, before their shards let them go, and delivers them if
 //!   that run of the node goes. The log's own files have the same events, but cannot tell which were delivered, by whom or when.
@@ -144,14 +144,12 @@ impl StandIn {
             return entries;
         }
         let mut deferred = Vec::new();
-        if host.needs_room().await {
-            for entries in entries.chunks(DEFERRED_AT_ONCE) {
-                // The disk that failed has a warning of its own.
-                if self.defer(host, entries).await.is_err() {
-                    break;
-                }
-                deferred.extend(entries);
+        for entries in entries.chunks(DEFERRED_AT_ONCE) {
+            // The disk that failed has a warning of its own.
+            if self.defer(host, entries).await.is_err() {
+                break;
             }
+            deferred.extend(entries);
         }
         deferred
     }

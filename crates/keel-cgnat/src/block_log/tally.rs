@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::files::oldest_hour;
 use super::inventory::Listing;
 use super::known_logs::Mark;
-use super::scrub::{FileSet, files_of};
+use super::last_seen::{FileSet, files_of};
 use super::time::HOUR_MS;
 use super::{Excerpt, LocalDisk, Search};
 

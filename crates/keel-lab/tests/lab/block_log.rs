@@ -98,6 +98,47 @@ fn a_dead_collector_locks_nobody_out_and_gets_what_it_missed_though_the_owner_is
 }
 
 #[test]
+fn a_dead_collector_gets_what_it_missed_after_a_blackout() -> Result<()> {
+    let lab = logging_lab("198.18.0.0/32", &[])?;
+    let remote = udp(&lab, Side::Outside, server(1, 70))?;
+    let blocks = lab.cluster().site().path("blocks");
+    let admit = |host| -> Result<Sighting> {
+        let inside = subscriber(host, 5000);
+        let external = deliver(&udp(&lab, Side::Inside, inside)?, server(1, 70), &remote)?;
+        wait::until("the event to be in the log", || {
+            run(command("grep")
+                .args(["-rqF", "--include=*.jsonl", &format!("\"{}\"", inside.ip())])
+                .arg(&blocks))
+        })?;
+        Ok(Sighting { time: Timestamp::now(), external, subscriber: *inside.ip() })
+    };
+    let early = admit(1)?;
+    wait::until("it to be owed on disk", || {
+        let files = run(command("find").arg(&blocks).args(["-name", "owed-to-collector-*"]))?;
+        ensure!(files.lines().count() >= 2, "there is only {files:?}");
+        Ok(())
+    })?;
+    // A node that waits for a silent collector has yet to put this one aside.
+    let silence = "chain input { type filter hook input priority 0; tcp dport 4739 drop; }";
+    Table::new(&lab.cluster().admin(), silence)?;
+    wait::sleep(PHASE)?;
+    let late = admit(2)?;
+    // etcd stays, or it would wait for an operator.
+    Daemon::signal_all(&[0, 1, 2].map(|node| lab.cluster().node_daemon(node)), Signal::SIGKILL)?;
+    Table::remove(&lab.cluster().admin())?;
+    let _collector = Collector::start(&lab)?;
+    (0..3).try_for_each(|node| wait::until("the node to start", || lab.cluster().start_stopped(node)))?;
+    wait::until("the collector to have both blocks", || {
+        let records = BlockRecord::all(&lab)?;
+        let is_there = |seen: &Sighting| {
+            records.iter().any(|it| it.covers(seen.external) && it.subscriber == seen.subscriber)
+        };
+        ensure!(is_there(&early) && is_there(&late), "it has {records:?}");
+        Ok(())
+    })
+}
+
+#[test]
 fn a_full_backlog_refuses_only_new_blocks_until_the_disks_are_back() -> Result<()> {
     // One address makes one shard, so four subscribers fill the backlog.
     let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;

@@ -4,11 +4,8 @@
 //! of them the lines that none has. So it does not matter how a copy was lost, nor whether its node knows: a disk came
 //! back empty or old, a node was forgotten, or a zone was away when the event was written. Nothing is ever taken away.
 
-mod doubt;
-mod last_seen;
 mod ledger;
 mod pass;
-mod shared;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,11 +16,8 @@ use anyhow::{Result, anyhow};
 use keel_state::Member;
 use tokio::time::sleep;
 
-pub(crate) use self::doubt::Doubt;
-pub(super) use self::last_seen::{FileSet, LastSeen, files_of};
 use self::ledger::Ledger;
 use self::pass::Pass;
-pub(super) use self::shared::Shared;
 use super::inventory::Listing;
 use super::{Contacts, Host, LocalDisk, Troubles, runtime};
 use crate::config::Credentials;
@@ -95,7 +89,7 @@ pub(super) struct Scrubber {
     ledger: Option<Ledger>,
     /// The nodes that were in contact at the last look.
     seen: BTreeSet<Member>,
-    /// Those of [`Doubt`], at the same time.
+    /// Those of [`Doubt`](super::doubt::Doubt), at the same time.
     causes: u64,
     due_at: Instant,
     /// Before a pass may be broken off. It doubles each time, or a node that keeps flapping would stop the scrub.

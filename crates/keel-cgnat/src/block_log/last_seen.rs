@@ -7,15 +7,15 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use keel_state::ShardId;
 
-use crate::block_log::Contacts;
-use crate::block_log::directory::STEPS;
-use crate::block_log::inventory::Listing;
+use super::Contacts;
+use super::directory::STEPS;
+use super::inventory::Listing;
 
 /// The shards that have a file, by hour.
-pub(in crate::block_log) type FileSet = BTreeMap<u64, BTreeSet<ShardId>>;
+pub(super) type FileSet = BTreeMap<u64, BTreeSet<ShardId>>;
 
 /// Those that any of these disks has.
-pub(in crate::block_log) fn files_of<'a>(listings: impl IntoIterator<Item = &'a Listing>) -> FileSet {
+pub(super) fn files_of<'a>(listings: impl IntoIterator<Item = &'a Listing>) -> FileSet {
     let mut files = FileSet::new();
     for (&hour, listed) in listings.into_iter().flat_map(|it| it.hours.range(..STEPS)) {
         files.entry(hour).or_default().extend(listed.lengths.keys());
@@ -25,7 +25,7 @@ pub(in crate::block_log) fn files_of<'a>(listings: impl IntoIterator<Item = &'a 
 
 /// By the node's name, for this run of this node.
 #[derive(Clone, Default)]
-pub(in crate::block_log) struct LastSeen(Arc<Mutex<BTreeMap<String, Arc<Sighting>>>>);
+pub(super) struct LastSeen(Arc<Mutex<BTreeMap<String, Arc<Sighting>>>>);
 
 struct Sighting {
     /// Before any of the disks was listed.

@@ -8,7 +8,7 @@ use tokio::sync::Mutex;
 
 /// The last reading, and when it began.
 #[derive(Clone)]
-pub(in crate::block_log) struct Shared<T>(Arc<Mutex<Option<(Instant, T)>>>);
+pub(super) struct Shared<T>(Arc<Mutex<Option<(Instant, T)>>>);
 
 impl<T: Clone> Shared<T> {
     pub fn new() -> Self {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use keel_node::function::FunctionStatus;
 use keel_state::{Member, NodeId};
 
-use crate::block_log::Contacts;
+use super::Contacts;
 
 /// Copies may be lost when this node starts, when another comes back in a new run, and when one is forgotten. Those *causes*
 /// are counted.
