@@ -365,6 +365,20 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'keel_address_drops_per_second{job="keel",instance="n0",address="198.18.0.63"}', values: 200x10 70000x2 0x20}
+      - {series: 'keel_address_blackholed{job="keel",instance="n0",address="198.18.0.63"}', values: _x12 1x20}
+    alert_rule_test:
+      - {alertname: KeelAddressFlooded, eval_time: 5m}
+      - alertname: KeelAddressFlooded
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel, address: 198.18.0.63}
+            exp_annotations:
+              summary: "198.18.0.63 is flooded from outside"
+              runbook: docs/runbook.md#keeladdressflooded
+
+  - interval: 30s
+    input_series:
       - {series: 'keel_pool_fullest_ratio{job="keel",instance="n0"}', values: 0.8x10 0.87x30}
     alert_rule_test:
       - {alertname: KeelPoolNearlyFull, eval_time: 5m}

@@ -216,6 +216,14 @@ groups:
           summary: "Datagrams from {{ $labels.from }} to {{ $labels.instance }} are being lost"
           runbook: docs/runbook.md#keelbadpath
 
+      - alert: KeelAddressFlooded
+        expr: sum by (job, address) (keel_address_drops_per_second) >= 10000 or max by (job, address) (keel_address_blackholed) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.address }} is flooded from outside"
+          runbook: docs/runbook.md#keeladdressflooded
+
       - alert: KeelPoolNearlyFull
         expr: max by (job) (keel_pool_fullest_ratio) > 0.85
         for: 5m

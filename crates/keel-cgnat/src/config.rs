@@ -14,7 +14,7 @@ use keel_node::function::{self, Plan as _};
 use keel_packet::ipv6::LEAST_MTU;
 use keel_seal::KeyRing;
 
-pub use crate::plan::Bgp;
+pub use crate::plan::{Bgp, Blackhole, Floods};
 use crate::plan::{NodePlan, lacks_of};
 
 /// The sections as they are written.
@@ -35,6 +35,8 @@ pub struct NatSections {
     log: LogSettings,
     ipv6: Option<Ipv6Settings>,
     bgp: Option<Bgp>,
+    #[serde(default)]
+    floods: Floods,
 }
 
 impl Sections for NatSections {
@@ -42,7 +44,7 @@ impl Sections for NatSections {
         self,
         &Site { cluster, wire, hand_off_mtu, folder, .. }: &Site<'_>,
     ) -> Result<Arc<dyn function::Plan>> {
-        let Self { subscribers, flows, timeouts, nat, firewall, mut path, mut log, ipv6, bgp } = self;
+        let Self { subscribers, flows, timeouts, nat, firewall, mut path, mut log, ipv6, bgp, floods } = self;
         bgp.iter().try_for_each(Bgp::check)?;
         ensure!(
             log.directory.as_ref().is_none_or(|directory| !directory.as_os_str().is_empty()),
@@ -52,6 +54,17 @@ impl Sections for NatSections {
             bgp.is_none() || nat.enabled,
             "`[bgp]` announces the pool, and `nat.enabled` is false; remove that section, and use `ecmp` steering"
         );
+        if let Some(blackhole) = &floods.blackhole {
+            blackhole.check()?;
+            ensure!(
+                nat.enabled,
+                "`floods.blackhole` moves subscribers to other addresses, and `nat.enabled` is false; leave it out"
+            );
+            ensure!(
+                bgp.as_ref().is_none_or(|bgp| bgp.routes_file != blackhole.routes_file),
+                "`floods.blackhole.routes_file` is the same as `bgp.routes_file`; name another file"
+            );
+        }
         check_ipv6(ipv6.is_some(), wire, cluster.mtu, hand_off_mtu)?;
         check_realms(&subscribers, wire)?;
         let fits_hand_off = PathSettings::USUAL_MTU.min(hand_off_mtu);
@@ -81,6 +94,7 @@ impl Sections for NatSections {
         }
         let mut plan = NodePlan::new(plan, log, bgp);
         (plan.takes_realms, plan.wire_lacks) = (wire.inside.realms, lacks_of(wire));
+        plan.floods = floods;
         policy::check_length(plan.policy(), "`firewall.rules` and the other lists")
             .map_err(|error| anyhow!("{error}; join their prefixes"))?;
         Ok(Arc::new(plan))
@@ -144,6 +158,8 @@ pub struct Config {
     pub log: LogSettings,
     /// Present if the node announces its shards' addresses.
     pub bgp: Option<Bgp>,
+    /// What it does about floods from outside.
+    pub floods: Floods,
 }
 
 impl Config {
@@ -168,8 +184,8 @@ impl Config {
     }
 
     pub(crate) fn of(common: keel_node::config::Config) -> Self {
-        let NodePlan { plan, log, bgp, .. } = common.plan.downcast();
-        Self { plan: plan.clone(), log: log.clone(), bgp: bgp.clone(), common }
+        let NodePlan { plan, log, bgp, floods, .. } = common.plan.downcast();
+        Self { plan: plan.clone(), log: log.clone(), bgp: bgp.clone(), floods: floods.clone(), common }
     }
 }
 

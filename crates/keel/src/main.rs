@@ -34,8 +34,8 @@ enum Command {
     Subscriber(commands::Subscriber),
     /// List the subscribers with the most flows, blocks of ports or bytes.
     Subscribers(commands::Subscribers),
-    /// Show how much of each pool is taken.
-    Pools(commands::Usage),
+    /// Show how much of each pool is taken, or which addresses are flooded.
+    Pools(commands::Pools),
     /// List the firewall's rules, and how often each has decided.
     Rules(commands::Usage),
     /// Write one subscriber's packets as pcapng, before and after translation, with the reason for each drop.
@@ -60,7 +60,7 @@ impl Command {
             Self::Resend(command) => command.run(&config()?),
             Self::Subscriber(command) => command.run(&config()?),
             Self::Subscribers(command) => command.run(&config()?),
-            Self::Pools(command) => command.pools(&config()?),
+            Self::Pools(command) => command.run(&config()?),
             Self::Rules(command) => command.rules(&config()?),
             Self::Capture(command) => command.run(&config()?),
             Self::Explain(command) => command.run(&config()?),

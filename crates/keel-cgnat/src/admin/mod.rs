@@ -1,11 +1,13 @@
 //! The NAT's own requests to nodes.
 
 mod client;
+mod floods;
 mod messages;
 
 pub use keel_node::admin::Summary;
 
 pub use self::client::{Client, FoundFlow};
+pub(crate) use self::floods::{FloodReport, Hold, Holds, WorstAddresses};
 pub(crate) use self::messages::{
     Census, Location, Measure, Probe, Prospect, Request, Response, ShardCounts, Weight,
 };

@@ -17,5 +17,5 @@ pub use self::init::{Certify, Init};
 pub use self::release::apply;
 pub use self::resend::Resend;
 pub use self::subscriber::Subscriber;
-pub use self::usage::{Subscribers, Usage};
+pub use self::usage::{Pools, Subscribers, Usage};
 pub use self::who::Who;

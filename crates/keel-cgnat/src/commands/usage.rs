@@ -1,21 +1,37 @@
 //! `keel subscribers`, `keel pools` and `keel rules`: who and what uses the cluster.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
+use keel_functions::SubscriberName;
 use serde_json::{Value, json};
 
-use crate::admin::{Client, Measure, Request, Response, Weight};
+use crate::admin::{Client, Measure, Request, Response, Weight, WorstAddresses};
 use crate::config::Config;
 use crate::output::{printable, table};
 use crate::process::block_on;
 
-/// The arguments of `keel pools` and `keel rules`.
+/// The arguments of `keel rules`, which the others here have too.
 #[derive(clap::Args)]
 pub struct Usage {
     /// Print one JSON document.
     #[arg(long)]
     json: bool,
+}
+
+/// The arguments of `keel pools`.
+#[derive(clap::Args)]
+pub struct Pools {
+    /// List the addresses for which the most packets from outside are dropped, as in a flood, and those that are blackholed.
+    #[arg(long)]
+    top: bool,
+    /// How many to list, besides the blackholed ones.
+    #[arg(long, value_name = "N", default_value_t = 20, requires = "top", value_parser = clap::value_parser!(u16).range(1..=10_000))]
+    limit: u16,
+    #[command(flatten)]
+    usage: Usage,
 }
 
 /// The arguments of `keel subscribers`.
@@ -51,9 +67,55 @@ impl Subscribers {
     }
 }
 
+impl Pools {
+    /// Runs the command.
+    pub fn run(&self, config: &Config) -> Result<()> {
+        if self.top { self.list_worst(config) } else { self.usage.pools(config) }
+    }
+
+    fn list_worst(&self, config: &Config) -> Result<()> {
+        let (client, reports) = block_on(async {
+            let client = Client::find(config).await?;
+            let requests = client.members().iter().map(|node| (&*node.name, WorstAddresses(self.limit)));
+            let reports = client.ask_functions(&client.summary().await, requests).await;
+            Ok((client, reports))
+        })?;
+        ensure!(!reports.is_empty(), "no node answers, or none has this release; see `keel status`");
+        let (mut rates, mut holds) = (BTreeMap::<_, u64>::new(), BTreeMap::<SubscriberName, u64>::new());
+        for report in reports.values() {
+            report.rates.iter().for_each(|&(address, pps)| *rates.entry(address).or_default() += pps);
+            for hold in &report.holds {
+                let left_s = holds.entry(hold.address.into()).or_default();
+                *left_s = (hold.left.as_secs_f64().ceil() as u64).max(*left_s);
+                rates.entry(hold.address.into()).or_default();
+            }
+        }
+        let mut worst = Vec::from_iter(rates);
+        worst.sort_by_key(|&(_, pps)| Reverse(pps));
+        let rest = worst.split_off(worst.len().min(self.limit.into()));
+        worst.extend(rest.into_iter().filter(|(address, _)| holds.contains_key(address)));
+        let rows = worst.iter().map(|(address, pps)| {
+            let hold = holds.get(address).map(|&left_s| match left_s {
+                0 => "withdrawn".to_owned(),
+                _ => format!("{left_s} s more"),
+            });
+            [address.to_string(), pps.to_string(), hold.unwrap_or_default()]
+        });
+        let objects = worst.iter().map(|(address, pps)| {
+            json!({ "address": address, "dropped_per_s": pps, "blackhole_left_s": holds.get(address) })
+        });
+        let missing = Vec::from_iter(
+            client.members().iter().map(|it| &*it.name).filter(|&it| !reports.contains_key(it)),
+        );
+        let notes =
+            Vec::from_iter((!missing.is_empty()).then(|| format!("Not counted: {}.", missing.join(", "))));
+        let document = json!({ "addresses": Value::from_iter(objects), "nodes_missing": missing });
+        self.usage.print(&document, ["ADDRESS", "DROPPED/S", "BLACKHOLE"], rows, 1, notes)
+    }
+}
+
 impl Usage {
-    /// Runs `keel pools`.
-    pub fn pools(&self, config: &Config) -> Result<()> {
+    fn pools(&self, config: &Config) -> Result<()> {
         let (plan, summary) = block_on(async {
             let client = Client::find(config).await?;
             Ok((client.plan(config).await?, client.summary().await))

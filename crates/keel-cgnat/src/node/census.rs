@@ -4,16 +4,14 @@
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 
-use keel_functions::{Drops, Layout, Middlebox, Room};
+use keel_functions::{Drops, Flow, Layout, Middlebox, Room};
 use keel_node::node::Handle;
 use keel_packet::Endpoint;
-use keel_state::{Engine, ShardId, Slot};
+use keel_state::{Engine, ShardId};
 
+use super::walk;
 use crate::admin::Weight;
 use crate::plan::within;
-
-/// Records that a worker copies out in one go: about a tenth of a millisecond's work.
-const PAGE: usize = 4096;
 
 pub(super) async fn account<L: Layout>(
     node: &Handle,
@@ -29,33 +27,20 @@ pub(super) async fn account<L: Layout>(
 /// What each of a shard's subscribers has.
 pub(super) async fn weigh<L: Layout>(node: &Handle, shard: ShardId) -> Option<Option<Vec<Weight>>> {
     let (plan, mut weights, mut blocks) = (within(&*node.plan()).clone(), HashMap::new(), HashSet::new());
-    let (mut next, mut first_arrangement) = (Some(Slot(0)), None);
-    while let Some(from) = next {
-        let copy = move |engine: &mut Engine<Middlebox<L>>, now| {
-            engine.owned_time(now, shard)?;
-            let mut records = engine.store(shard)?.records_from(from);
-            let page = Vec::from_iter(records.by_ref().take(PAGE).map(|(_, record)| *record));
-            Some((page, records.next().map(|(slot, _)| slot), engine.arrangement(shard)?))
-        };
-        let copied = node.ask_worker(node.worker_of(shard), copy).await?;
-        let Some((page, after, _)) = copied.filter(|it| *first_arrangement.get_or_insert(it.2) == it.2)
-        else {
-            return Some(None);
-        };
-        for record in page.iter().filter(|it| it.is_flow() || it.holds_port()) {
-            let subscriber = record.subscriber_name();
-            let weight =
-                weights.entry(subscriber).or_insert(Weight { subscriber, flows: 0, blocks: 0, bytes: 0 });
-            if record.is_flow() && !record.is_resting() {
-                (weight.flows, weight.bytes) = (weight.flows + 1, weight.bytes + record.bytes());
-            }
-            let block = (record.external().address(), plan.block_around(record.external().port()));
-            weight.blocks += u64::from(record.holds_port() && blocks.insert(block));
+    let add = |_, record: &Flow<L>| {
+        if !record.is_flow() && !record.holds_port() {
+            return;
         }
-        next = after;
-    }
-    // An owner that has been replaced still has its table.
-    Some(node.wait_for_backups(shard).await?.then(|| weights.into_values().collect()))
+        let subscriber = record.subscriber_name();
+        let weight =
+            weights.entry(subscriber).or_insert(Weight { subscriber, flows: 0, blocks: 0, bytes: 0 });
+        if record.is_flow() && !record.is_resting() {
+            (weight.flows, weight.bytes) = (weight.flows + 1, weight.bytes + record.bytes());
+        }
+        let block = (record.external().address(), plan.block_around(record.external().port()));
+        weight.blocks += u64::from(record.holds_port() && blocks.insert(block));
+    };
+    Some(walk::records(node, shard, add).await?.then(|| weights.into_values().collect()))
 }
 
 /// The sum over the workers that go by this `version` of the policy.

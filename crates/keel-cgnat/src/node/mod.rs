@@ -10,11 +10,13 @@
 
 mod capture;
 mod census;
+mod floods;
 mod forwards;
 mod log_host;
 mod log_switch;
 mod questions;
 mod status;
+mod walk;
 
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
@@ -31,7 +33,7 @@ use keel_state::{Entry, Member, ShardId};
 use tokio::time::timeout;
 
 use self::log_host::LogHost;
-use crate::admin::{Census, Location, Request, Response, Search, ShardCounts};
+use crate::admin::{Census, Holds, Location, Request, Response, Search, ShardCounts, WorstAddresses};
 use crate::block_log::{
     self, Count, Courier, Files, FlowRequest, Host, KeepFlows, LocalDisk, Located, Marks, NO_LOG, ReadLines,
     Reports, Troubles, check_times,
@@ -51,6 +53,7 @@ struct Services<L> {
     log_mail: tokio::sync::mpsc::Sender<(Member, Vec<u8>)>,
     log_troubles: Troubles,
     announcer: Option<Announcer>,
+    floods: floods::Board,
 }
 
 /// Starts the log of port blocks and the announcements to BIRD, as far as they are configured.
@@ -77,7 +80,8 @@ pub fn start_extension<L: Layout>(
     tokio::spawn(forwards::run::<L>(host.node.clone()));
     let its_host = host.clone();
     let announcer = Announcer::start(&config, me.member, move || its_host.plan())?;
-    Ok(Arc::new(Services { host, reports, log, log_disk, log_mail, log_troubles, announcer }))
+    let floods = floods::start::<L>(&config, &host.node);
+    Ok(Arc::new(Services { host, reports, log, log_disk, log_mail, log_troubles, announcer, floods }))
 }
 
 impl<L: Layout> Extension for Services<L> {
@@ -127,6 +131,13 @@ impl<L: Layout> Extension for Services<L> {
             if let Some(request) = request.open::<ReadLines>() {
                 return Some(Envelope::reply::<ReadLines>(&self.with_log(|log| request.answer(log)).await?));
             }
+            if let Some(WorstAddresses(most)) = request.open() {
+                return Some(Envelope::reply::<WorstAddresses>(&self.floods.report(most.into())));
+            }
+            if let Some(Holds(holds)) = request.open() {
+                self.floods.learn(holds);
+                return Some(Envelope::reply::<Holds>(&()));
+            }
             Some(match request.open() {
                 Some(request) => Envelope::reply::<Request>(&self.answer_command(request).await?),
                 None => Envelope::reply::<block_log::Request>(&self.answer_log(request.open()?).await?),
@@ -139,6 +150,7 @@ impl<L: Layout> Extension for Services<L> {
             (Some(request), _) => request.access(),
             (_, Some(block_log::Request::Calendar(_))) => Access::Read,
             _ if request.open::<ShardCounts>().is_some() => Access::Read,
+            _ if request.open::<WorstAddresses>().is_some() => Access::Read,
             _ => Access::Change,
         }
     }
@@ -159,6 +171,7 @@ impl<L: Layout> Extension for Services<L> {
                     disk.doubt.trouble(&contacts).into_iter().chain(flows.doubt(&contacts)),
                 ));
             }
+            self.floods.add_to(&mut status);
             let blind_rule = crate::plan::within(&*self.host.node.plan()).check_far_ends_of_rules().err();
             status.troubles.extend(blind_rule.map(|error| error.to_string()));
             Some(FunctionStatus { pools, ..status })

@@ -77,10 +77,10 @@ pub(super) fn of(shards: &[(Usage, usize)], max_subscribers: usize, troubles: Ve
         gauges,
         limits,
         totals,
-        pools: Default::default(),
         log_backlog,
         records_to_convert,
         troubles,
+        ..FunctionStatus::default()
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod bgp;
 mod filter;
+mod floods;
 mod records;
 mod requirements;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use toml::{Table, Value};
 pub use self::bgp::Bgp;
 pub use self::filter::Filter;
 pub(crate) use self::filter::read;
+pub use self::floods::{Blackhole, Floods};
 pub(crate) use self::requirements::lacks_of;
 use crate::block_log::{Files, FlowStore, Salvage};
 
@@ -40,6 +42,7 @@ pub struct NodePlan {
     pub plan: Arc<Plan>,
     pub log: LogSettings,
     pub bgp: Option<Bgp>,
+    pub floods: Floods,
     /// `wire.inside.realms`.
     pub takes_realms: bool,
     /// What else a realm may need of `[wire]`, and this node lacks.
@@ -55,6 +58,7 @@ impl NodePlan {
             plan: Arc::new(plan),
             log,
             bgp,
+            floods: Floods::default(),
             takes_realms: false,
             wire_lacks: Vec::new(),
         }
@@ -75,6 +79,7 @@ impl function::Plan for NodePlan {
         let mut next = Self::new(self.plan.with_policy(&policy.read()?)?, self.log.clone(), self.bgp.clone());
         (next.policy.cluster, next.policy.origin) = (policy.cluster, policy.origin.clone());
         (next.takes_realms, next.wire_lacks) = (self.takes_realms, self.wire_lacks.clone());
+        next.floods = self.floods.clone();
         Ok(Arc::new(next))
     }
 

@@ -65,17 +65,18 @@ impl Requirements for NodePlan {
             )
         })
         });
-        let routes = self.bgp.iter().map(|bgp| {
-            let file = &bgp.routes_file;
-            let written = if file.is_dir() {
-                Err(ErrorKind::IsADirectory.into())
-            } else {
-                try_to_write_in(file.parent().unwrap_or(file))
-            };
-            written.with_context(|| {
-                format!("`bgp.routes_file` is {file:?}; put it in a folder of the node's own")
-            })
-        });
+        let of_blackholes = self.floods.blackhole.iter().map(|it| ("floods.blackhole", &it.routes_file));
+        let routes =
+            self.bgp.iter().map(|it| ("bgp", &it.routes_file)).chain(of_blackholes).map(|(section, file)| {
+                let written = if file.is_dir() {
+                    Err(ErrorKind::IsADirectory.into())
+                } else {
+                    try_to_write_in(file.parent().unwrap_or(file))
+                };
+                written.with_context(|| {
+                    format!("`{section}.routes_file` is {file:?}; put it in a folder of the node's own")
+                })
+            });
         let tls = self.log.tls.iter().map(|files| tls_config(files).map(drop));
         log.chain(routes).chain(tls).filter_map(Result::err).collect()
     }

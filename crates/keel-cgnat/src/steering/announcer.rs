@@ -10,7 +10,7 @@ use keel_functions::Plan;
 use keel_state::{Entry, Member, ShardId};
 use tracing::{info, warn};
 
-use super::bird;
+use super::bird::Routes;
 use crate::config::{Bgp, Config};
 
 /// Between tries while BIRD is away, and between looks at a file that someone may have removed.
@@ -49,14 +49,10 @@ impl Announcer {
     }
 }
 
-/// A BIRD that restarts reads the file by itself, so it needs telling only when the file has changed.
 fn run(bgp: &Bgp, plan: impl Fn() -> Arc<Plan>, epochs: &[AtomicU32]) {
-    let (mut is_told, mut complaint) = (false, None);
+    let (mut file, mut complaint) = (Routes::new("bgp", &bgp.routes_file, &bgp.bird_socket), None);
     loop {
-        let routes = routes(&plan(), epochs.iter().map(|epoch| epoch.load(Ordering::Relaxed)));
-        let outcome = bird::write(bgp, &routes)
-            .and_then(|is_new| if is_new || !is_told { bird::reconfigure(bgp) } else { Ok(()) });
-        is_told = outcome.is_ok();
+        let outcome = file.set(&routes(&plan(), epochs.iter().map(|epoch| epoch.load(Ordering::Relaxed))));
         let trouble = outcome.err().map(|error| format!("{error:#}"));
         if trouble != complaint {
             match &trouble {
@@ -72,7 +68,7 @@ fn run(bgp: &Bgp, plan: impl Fn() -> Arc<Plan>, epochs: &[AtomicU32]) {
 /// Routers prefer the lowest MED, so it falls as the epoch grows. They never see `unreachable`: BGP carries
 /// the next hop that BIRD's configuration names.
 fn routes(plan: &Plan, epochs: impl Iterator<Item = u32>) -> String {
-    let mut text = "# Written by `keel node`, which undoes any change.\n".to_owned();
+    let mut text = String::new();
     for (shard, epoch) in (0..).zip(epochs).filter(|&(_, epoch)| epoch != NOT_OWNED) {
         let med = u32::MAX - epoch;
         for prefix in plan.routes_to(ShardId(shard)) {

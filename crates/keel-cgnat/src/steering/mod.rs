@@ -16,3 +16,4 @@ mod rules;
 
 pub use self::agent::Steer;
 pub(crate) use self::announcer::Announcer;
+pub(crate) use self::bird::Routes;

@@ -140,7 +140,7 @@ impl<L: Layout> Middlebox<L> {
 
     #[inline(always)]
     fn has_tap_on(&self, flow: &Flow<L>) -> bool {
-        !self.taps.is_empty() && self.is_tapped(flow.subscriber())
+        !self.taps.is_empty() && self.is_tapped(flow)
     }
 
     /// `None` unless [rewriting](Self::rewrite) is all that a packet needs. It then has the identification that it is to get, if any.

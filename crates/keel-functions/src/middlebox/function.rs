@@ -47,6 +47,11 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
     }
 
     #[inline]
+    fn note_refused(&mut self, side: Side, packet: &[u8]) {
+        self.count_drop(side, packet);
+    }
+
+    #[inline]
     fn process(
         &mut self,
         state: &mut State<'_, L>,

@@ -6,13 +6,15 @@ use keel_packet::{Endpoint, Headers, ip};
 use keel_state::Side;
 
 use super::{Middlebox, Parsed, Path};
+use crate::drop_counts::DropCounter;
 use crate::recent_drops::RecentDrops;
 use crate::{DropReason, Drops, Layout, Realm, Room, State, SubscriberId, flow, mapping};
 
 impl<L: Layout> Middlebox<L> {
-    /// From now on it remembers each subscriber's recent drops, in 2.4 MB.
+    /// From now on it remembers each subscriber's recent drops, and counts those of each address, in 2.5 MB.
     pub fn remember_drops(&mut self) {
         self.recent_drops = RecentDrops::new();
+        self.drop_counter = DropCounter::new();
     }
 
     /// How the subscriber with this address stands against its limits, and its recent drops. `state` must be its shard's.
@@ -35,6 +37,7 @@ impl<L: Layout> Middlebox<L> {
         packet: &[u8],
         reason: DropReason,
     ) {
+        let is_counted = self.count_drop(parsed.side, packet);
         // A flood at the pool must stay cheap, and is no subscriber's.
         if parsed.side == Side::Outside && matches!(reason, DropReason::NoFlow | DropReason::NotInPool) {
             return;
@@ -44,6 +47,11 @@ impl<L: Layout> Middlebox<L> {
         let (Some(subscriber), Ok((source, destination))) = (subscriber, ip::addresses(packet)) else {
             return;
         };
+        if is_counted
+            && matches!(reason, DropReason::Quota | DropReason::ClosedQuota | DropReason::InboundShare)
+        {
+            self.drop_counter.note_refused_caller(state.shard(), subscriber);
+        }
         let address = if parsed.side == Side::Inside { destination } else { source };
         let port =
             headers::<L>(parsed, packet).map_or(0, |it| flow::local_and_remote(parsed.side, &it).1.port());

@@ -1,15 +1,15 @@
-//! Copies of one subscriber's packets, for `keel capture`.
+//! Copies of one subscriber's packets, or one external address's, for `keel capture`.
 //!
 //! They are taken where the packet is judged. Only there is it known whose a packet for the pool is, and why one is dropped.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use keel_packet::{ip, label};
 use keel_state::{Exit, Fate, NetworkFunction, ShardId, Side, Slot, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Middlebox, Parsed};
-use crate::{DropReason, Layout, Realm, State, SubscriberId};
+use crate::{DropReason, Flow, Layout, Realm, State, SubscriberId};
 
 /// Captures at once.
 pub const MOST_TAPS: usize = 4;
@@ -41,9 +41,30 @@ pub struct Catch {
     pub missed: u64,
 }
 
+/// Whose packets a tap copies.
+#[derive(Clone, Copy)]
+enum Target {
+    Subscriber(SubscriberId),
+    /// An address of the pool.
+    External(Ipv4Addr),
+}
+
+impl Target {
+    /// Whether it wants these `packets`, which are one that came and what became of it.
+    fn wants(self, subscriber: Option<SubscriberId>, packets: &[Captured]) -> bool {
+        match self {
+            Self::Subscriber(wanted) => subscriber == Some(wanted),
+            Self::External(wanted) => packets.iter().filter(|it| it.side == Side::Outside).any(|it| {
+                ip::addresses(&it.bytes)
+                    .is_ok_and(|(from, to)| wanted == if it.is_leaving { from } else { to })
+            }),
+        }
+    }
+}
+
 pub(super) struct Tap {
     id: u64,
-    subscriber: SubscriberId,
+    target: Target,
     shard: ShardId,
     /// So that a command which dies leaves nothing behind.
     until: Time,
@@ -68,13 +89,18 @@ fn unlabelled(packet: &[u8]) -> (Option<Realm>, &[u8]) {
 }
 
 impl<L: Layout> Middlebox<L> {
-    /// Takes what tap `id` has gathered, and has it go on `until` then. A new id begins one for the subscriber with this address.
-    /// `None` if there is no such subscriber, or there are [`MOST_TAPS`] already.
+    /// Takes what tap `id` has gathered, and has it go on `until` then. A new id begins one for this address, which is a
+    /// subscriber's or the pool's. `None` if it is neither, or there are [`MOST_TAPS`] already.
     pub fn tap(&mut self, id: u64, address: IpAddr, until: Time) -> Option<Catch> {
-        let (subscriber, shard) = (self.subscriber_if_any(address)?, self.plan.shard_of_inside(address)?);
+        let (target, shard) = match address {
+            IpAddr::V4(external) if self.plan.is_in_pool(external) => {
+                (Target::External(external), self.plan.shard_of_external(external)?)
+            }
+            _ => (Target::Subscriber(self.subscriber_if_any(address)?), self.plan.shard_of_inside(address)?),
+        };
         let old = self.taps.iter().position(|tap| tap.id == id).map(|at| self.taps.remove(at).catch);
         (self.taps.len() < MOST_TAPS).then(|| {
-            self.taps.push(Tap { id, subscriber, shard, until, catch: Catch::default(), bytes: 0 });
+            self.taps.push(Tap { id, target, shard, until, catch: Catch::default(), bytes: 0 });
             old.unwrap_or_default()
         })
     }
@@ -84,10 +110,13 @@ impl<L: Layout> Middlebox<L> {
         self.taps.retain(|tap| tap.until > now);
     }
 
-    /// Such a subscriber's packets do not take the fast path.
+    /// Such a flow's packets do not take the fast path.
     #[cold]
-    pub(super) fn is_tapped(&self, subscriber: SubscriberId) -> bool {
-        self.taps.iter().any(|tap| tap.subscriber == subscriber)
+    pub(super) fn is_tapped(&self, flow: &Flow<L>) -> bool {
+        self.taps.iter().any(|tap| match tap.target {
+            Target::Subscriber(subscriber) => flow.subscriber() == subscriber,
+            Target::External(address) => flow.is_live_on(address),
+        })
     }
 
     /// Such a packet is not parked, so that the owner has its payload. Another node cannot tell whose it is, but only its shard.
@@ -137,7 +166,7 @@ impl<L: Layout> Middlebox<L> {
         packets
             .iter_mut()
             .for_each(|it| _ = it.bytes.drain(..it.bytes.len() - unlabelled(&it.bytes).1.len()));
-        for tap in self.taps.iter_mut().filter(|tap| Some(tap.subscriber) == subscriber) {
+        for tap in self.taps.iter_mut().filter(|tap| tap.target.wants(subscriber, &packets)) {
             packets.iter().for_each(|packet| tap.add(packet));
         }
         fate

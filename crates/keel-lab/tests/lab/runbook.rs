@@ -10,7 +10,7 @@ use crate::support::sockets::{UdpFlow, expect_blocked};
 use crate::support::{TestLab, server, subscriber};
 
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
-const QUESTIONS: [&str; 11] = [
+const QUESTIONS: [&str; 12] = [
     "status",
     "status --all",
     "status --counters",
@@ -19,6 +19,7 @@ const QUESTIONS: [&str; 11] = [
     "events --json --all",
     "flows",
     "policy history",
+    "pools --top",
     "rules",
     "subscribers --by blocks",
     "verify",

@@ -25,4 +25,4 @@ pub use self::policy::{ClusterPolicy, Origin, Policy};
 pub use self::records::{Chooser, Records, Selection};
 pub use self::request::{Envelope, FunctionRequest};
 pub use self::service::{RecordOf, Service, StateOf};
-pub use self::status::{FunctionStatus, Gauge, Limit, NEARLY_FULL, PoolUse, Total};
+pub use self::status::{FunctionStatus, Gauge, LabelledGauge, Limit, NEARLY_FULL, PoolUse, Total};

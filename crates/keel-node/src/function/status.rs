@@ -13,6 +13,9 @@ pub struct FunctionStatus {
     /// Its metrics. Only the node itself serves them.
     #[serde(skip)]
     pub gauges: Vec<Gauge>,
+    /// Those that have a series for each value of a label.
+    #[serde(skip)]
+    pub labelled_gauges: Vec<LabelledGauge>,
     /// Its limits that apply to each shard alone.
     pub limits: Vec<Limit>,
     /// Those that apply to the whole cluster.
@@ -36,6 +39,19 @@ pub struct Gauge {
     pub help: &'static str,
     /// At this moment.
     pub value: f64,
+}
+
+/// A metric with one label.
+#[derive(Clone, Debug)]
+pub struct LabelledGauge {
+    /// Prometheus sees it after `keel_`.
+    pub name: &'static str,
+    /// A sentence.
+    pub help: &'static str,
+    /// The label's name.
+    pub label: &'static str,
+    /// At this moment, each after its value of the label.
+    pub values: Vec<(String, f64)>,
 }
 
 /// A limit that applies to each shard alone, and the shards of one node that are near it.

@@ -132,9 +132,10 @@ fn plan_of(changes: Table) -> Arc<Plan> {
 fn these_tests_leave_out_no_setting_of_the_network_functions() {
     let files = [merged(merged(lasting(), policy()), ipv6_policy()), realms(), placed()].map(Value::from);
     for setting in every_setting() {
-        let is_the_nodes = ["based_on_version", "node.", "cluster.", "etcd.", "wire.", "bgp.", "fencing."]
-            .iter()
-            .any(|it| setting.starts_with(it));
+        let is_the_nodes =
+            ["based_on_version", "node.", "cluster.", "etcd.", "wire.", "bgp.", "floods.", "fencing."]
+                .iter()
+                .any(|it| setting.starts_with(it));
         let value = files.iter().find_map(|file| {
             setting.split('.').try_fold(file, |table, key| table.get(0).unwrap_or(table).get(key))
         });

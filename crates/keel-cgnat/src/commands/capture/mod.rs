@@ -38,6 +38,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 pub struct Capture {
     /// The subscriber's inside address, with any realm as in 100.64.0.7%300, or in IPv6 its prefix or any address in that.
+    /// Or an address of the pool.
     #[arg(value_parser = parse_subscribers)]
     address: IpNet,
     /// A new file to write [default: standard output, as for `| tshark -r -`].
@@ -84,7 +85,10 @@ impl Capture {
         );
         let Outcome { written, missed, answered, refused, interrupted } = block_on(async {
             let client = Client::find(config).await?;
-            shard_of(&*client.plan(config).await?, self.address)?;
+            let plan = client.plan(config).await?;
+            if !matches!(self.address, IpNet::V4(it) if it.prefix_len() == 32 && plan.is_in_pool(it.addr())) {
+                shard_of(&plan, self.address)?;
+            }
             let out = BufWriter::with_capacity(1 << 20, self.open()?);
             client.record_command().await;
             self.capture(config, &client, out).await
@@ -92,7 +96,7 @@ impl Capture {
         let list = |names: &BTreeSet<String>| Vec::from_iter(names.iter().cloned()).join(", ");
         ensure!(
             refused.is_empty(),
-            "{} refused: {MOST_TAPS} captures are running already, or that is no longer a subscriber",
+            "{} refused: {MOST_TAPS} captures are running already, or that address is not theirs to capture",
             list(&refused)
         );
         ensure!(!answered.is_empty(), "no node answers; see `keel status`");

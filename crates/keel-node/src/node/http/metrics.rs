@@ -11,7 +11,7 @@ use prometheus::{
 
 use super::stalled::StalledShards;
 use crate::admin::{NodeStatus, NodeView, Role, ShardFill};
-use crate::function::PoolUse;
+use crate::function::{LabelledGauge, PoolUse};
 use crate::node::control_thread::ControlThread;
 use crate::node::handle::inspect;
 use crate::node::introspection::Introspection;
@@ -59,6 +59,7 @@ pub(super) async fn scrape(
         page.room(&status)?;
         page.pools(&status.function.pools)?;
         status.function.gauges.iter().try_for_each(|it| page.gauge(it.name, it.help, it.value))?;
+        status.function.labelled_gauges.iter().try_for_each(|it| page.labelled(it))?;
         page.routers(&sessions)?;
         page.bad_paths(&status.view)?;
         TextEncoder::new().encode_to_string(&page.0.gather())
@@ -253,17 +254,18 @@ impl Page {
     }
 
     fn pools(&self, pools: &BTreeMap<String, PoolUse>) -> Result<()> {
-        let by_pool = |name: &str, help: &str, value: fn(&PoolUse) -> f64| {
-            let gauge = GaugeVec::new(Opts::new(format!("named_pool_{name}"), help), &["pool"])?;
-            pools.iter().for_each(|(name, pool)| gauge.with_label_values(&[name]).set(value(pool)));
-            self.add(gauge)
+        let by_pool = |name, help, value: fn(&PoolUse) -> f64| {
+            let values = pools.iter().map(|(name, pool)| (name.clone(), value(pool))).collect();
+            self.labelled(&LabelledGauge { name, help, label: "pool", values })
         };
-        by_pool("addresses", "Addresses of a pool that the shards owned give out.", |it| {
+        by_pool("named_pool_addresses", "Addresses of a pool that the shards owned give out.", |it| {
             it.addresses as f64
         })?;
-        by_pool("blocks", "Blocks of ports on those addresses.", |it| it.blocks as f64)?;
-        by_pool("blocks_used", "Those of the blocks that subscribers have.", |it| it.blocks_taken as f64)?;
-        by_pool("fullest_ratio", "The share of blocks taken on a pool's fullest address.", |it| {
+        by_pool("named_pool_blocks", "Blocks of ports on those addresses.", |it| it.blocks as f64)?;
+        by_pool("named_pool_blocks_used", "Those of the blocks that subscribers have.", |it| {
+            it.blocks_taken as f64
+        })?;
+        by_pool("named_pool_fullest_ratio", "The share of blocks taken on a pool's fullest address.", |it| {
             it.fullest_address
         })
     }
@@ -282,6 +284,12 @@ impl Page {
         let counter = IntCounter::new(format!("{name}_total"), help)?;
         counter.inc_by(count);
         self.add(counter)
+    }
+
+    fn labelled(&self, LabelledGauge { name, help, label, values }: &LabelledGauge) -> Result<()> {
+        let gauge = GaugeVec::new(Opts::new(*name, *help), &[label])?;
+        values.iter().for_each(|(label, value)| gauge.with_label_values(&[label]).set(*value));
+        self.add(gauge)
     }
 
     fn gauge(&self, name: &str, help: &str, value: f64) -> Result<()> {

@@ -1,0 +1,55 @@
+//! Floods from outside: which addresses they are at, what is done about them, and what they leave behind.
+
+mod blackholes;
+mod board;
+mod callers;
+mod defence;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use keel_functions::{Layout, Middlebox};
+use keel_node::node::Handle;
+use keel_state::Engine;
+use tokio::time::sleep;
+
+pub(super) use self::board::Board;
+use self::callers::Callers;
+use self::defence::Defence;
+use crate::config::Config;
+
+const COUNT_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) fn start<L: Layout>(config: &Config, node: &Handle) -> Board {
+    let board = Board::new(config.floods.warn_pps.get().into());
+    tokio::spawn(watch::<L>(node.clone(), board.clone()));
+    tokio::spawn(Defence::new(config, node.clone(), board.clone()).run::<L>());
+    board
+}
+
+async fn watch<L: Layout>(node: Handle, board: Board) {
+    let (mut callers, mut counted_at) = (Callers::default(), vec![Instant::now(); node.workers()]);
+    loop {
+        sleep(COUNT_EVERY).await;
+        let (mut by_address, mut refused) = (BTreeMap::new(), BTreeMap::new());
+        for (worker, counted_at) in counted_at.iter_mut().enumerate() {
+            let take = |engine: &mut Engine<Middlebox<L>>, _| {
+                (engine.function_mut().take_drop_counts(), Instant::now())
+            };
+            let Some((counts, at)) = node.ask_worker(worker, take).await else { continue };
+            let seconds = (at - std::mem::replace(counted_at, at)).as_secs_f64();
+            add_rates(&mut by_address, counts.by_address, seconds);
+            add_rates(&mut refused, counts.refused_callers, seconds);
+        }
+        board.set_rates(by_address);
+        for (shard, subscribers) in callers.floods_that_ended(Instant::now(), &refused) {
+            tokio::spawn(callers::make_room::<L>(node.clone(), shard, subscribers));
+        }
+    }
+}
+
+fn add_rates<K: Ord>(rates: &mut BTreeMap<K, u64>, counts: impl IntoIterator<Item = (K, u64)>, seconds: f64) {
+    counts
+        .into_iter()
+        .for_each(|(key, count)| *rates.entry(key).or_default() += (count as f64 / seconds) as u64);
+}

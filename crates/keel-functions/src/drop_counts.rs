@@ -1,0 +1,105 @@
+//! Which addresses the dropped packets from outside were for. One worker keeps this, in bounded memory, and no copy has it.
+//!
+//! Each set of places is a Misra-Gries summary. So a count is too low if more addresses compete for a set than it has places,
+//! but no address is charged with another's packets.
+
+use std::collections::BTreeMap;
+
+use keel_state::ShardId;
+
+use crate::{SubscriberId, SubscriberName};
+
+/// One drop in so many is looked at. It is prime, so that it does not keep step with a sender that takes turns.
+const SAMPLE: u32 = 13;
+const SET_BITS: u32 = 10;
+const PLACES: usize = 4;
+/// Subscribers whose refused callers are counted at once.
+const MOST_CALLED: usize = 4096;
+
+/// The estimated drops since they were last taken.
+#[derive(Debug, Default)]
+pub struct DropCounts {
+    /// By an address of the pool, or by a subscriber that is not translated.
+    pub by_address: Vec<(SubscriberName, u64)>,
+    /// Those that would have opened a flow to a subscriber, had there been room for one more from outside.
+    pub refused_callers: BTreeMap<(ShardId, SubscriberId), u64>,
+}
+
+/// The default one has no room, and so counts no address.
+#[derive(Default)]
+pub(crate) struct DropCounter {
+    to_skip: u32,
+    /// A place whose count is 0 is free.
+    sets: Box<[[(SubscriberName, u32); PLACES]]>,
+    refused_callers: BTreeMap<(ShardId, SubscriberId), u64>,
+}
+
+impl DropCounter {
+    pub fn new() -> Self {
+        Self { sets: vec![[([0; 4].into(), 0); PLACES]; 1 << SET_BITS].into(), ..Self::default() }
+    }
+
+    /// Whether the next drop is to be noted.
+    #[inline(always)]
+    pub fn samples_next(&mut self) -> bool {
+        self.to_skip = self.to_skip.checked_sub(1).unwrap_or(SAMPLE - 1);
+        self.to_skip == 0
+    }
+
+    pub fn note(&mut self, address: SubscriberName) {
+        let hash = u64::from(address.id().folded().to_bits()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let Some(set) = self.sets.get_mut((hash >> (u64::BITS - SET_BITS)) as usize) else { return };
+        match set.iter().position(|it| it.0 == address).or_else(|| set.iter().position(|it| it.1 == 0)) {
+            Some(at) => set[at] = (address, set[at].1.saturating_add(1)),
+            None => set.iter_mut().for_each(|(_, count)| *count -= 1),
+        }
+    }
+
+    pub fn note_refused_caller(&mut self, shard: ShardId, called: SubscriberId) {
+        if self.refused_callers.len() < MOST_CALLED || self.refused_callers.contains_key(&(shard, called)) {
+            *self.refused_callers.entry((shard, called)).or_default() += u64::from(SAMPLE);
+        }
+    }
+
+    pub fn take(&mut self) -> DropCounts {
+        let counted = self.sets.as_flattened_mut().iter_mut().filter(|(_, count)| *count > 0);
+        let scaled = |count: &mut u32| u64::from(std::mem::take(count)) * u64::from(SAMPLE);
+        DropCounts {
+            by_address: counted.map(|(address, count)| (*address, scaled(count))).collect(),
+            refused_callers: std::mem::take(&mut self.refused_callers),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    fn count(numbers: impl Iterator<Item = u32>) -> BTreeMap<SubscriberName, u64> {
+        let mut counter = DropCounter::new();
+        for number in numbers {
+            if counter.samples_next() {
+                counter.note(Ipv4Addr::from_bits(number).into());
+            }
+        }
+        let counts = counter.take().by_address.into_iter().collect();
+        assert!(counter.take().by_address.is_empty());
+        counts
+    }
+
+    #[test]
+    fn a_flood_stands_out_among_a_million_other_addresses() {
+        let mut counts = count((1..=1_000_000).map(|number| if number % 20 == 0 { 7 } else { number << 4 }));
+        let flooded = counts.remove(&Ipv4Addr::from_bits(7).into()).unwrap();
+        assert!((49_000..=50_010).contains(&flooded), "{flooded}");
+        assert!(counts.values().all(|&it| it == u64::from(SAMPLE)));
+    }
+
+    #[test]
+    fn a_flood_at_a_whole_prefix_is_counted_for_each_address() {
+        let counts = count((0..1024 * 1300).map(|number| 0xc612_0000 + number % 1024));
+        assert!(counts.len() == 1024 && counts.values().all(|&it| it == 1300), "{counts:?}");
+    }
+}

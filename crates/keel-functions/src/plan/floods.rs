@@ -1,0 +1,69 @@
+//! Which addresses can be done without while they are flooded, and which flows a flood may have left behind.
+
+use std::cmp::Reverse;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use keel_packet::Protocol;
+use keel_state::{ShardTime, Side};
+
+use super::{Plan, SettingsError};
+use crate::{AddressRange, Flow, Layout};
+
+/// How much speaks for a real caller behind a flow from outside: an answer, more packets, and having been there for longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Credence(bool, u64, Reverse<i32>);
+
+impl Plan {
+    /// Whether an address's subscribers can be moved off it, while some others are `avoided` already. If not, says why.
+    pub fn check_may_avoid(&self, address: Ipv4Addr, avoided: &[Ipv4Addr]) -> Result<(), &'static str> {
+        let given_out =
+            self.nat.as_ref().zip(self.shard_of_external(address)).filter(|_| self.gives_out(address));
+        let (nat, shard) = given_out.ok_or("it is not an address that a pool gives out")?;
+        if self.forwards().iter().any(|it| *it.external.ip() == address) {
+            return Err("it has port forwards");
+        }
+        let ranges = self.addresses_of(shard);
+        let alike = || {
+            ranges
+                .iter()
+                .flat_map(AddressRange::addresses)
+                .filter(|&it| nat.offers(nat.pools.of(address), it))
+        };
+        // So a flood at every address cannot crowd all subscribers onto a few.
+        match 2 * alike().filter(|it| *it == address || avoided.contains(it)).count() <= alike().count() {
+            true => Ok(()),
+            false => Err("its shard would be left with under half of its addresses in that pool"),
+        }
+    }
+
+    /// The same version of the plan, in which no ports are given out on these addresses. Unlike those of `nat.exclude` they
+    /// are not retired, and so can never be released.
+    pub fn avoiding(&self, addresses: &[Ipv4Addr]) -> Result<Self, SettingsError> {
+        let mut policy = self.policy().clone();
+        let given_out = Vec::from_iter(addresses.iter().copied().filter(|&it| self.gives_out(it)));
+        policy.nat.exclude.extend(AddressRange::runs(&given_out));
+        self.with_policy(&policy)
+    }
+
+    /// `None` unless a flood could have left this record: a flow from outside that is a TCP connection whose handshake never
+    /// ended, or another that has been silent for this long.
+    pub fn credence_of<L: Layout>(
+        &self,
+        now: ShardTime,
+        flow: &Flow<L>,
+        silence: Duration,
+    ) -> Option<Credence> {
+        if !flow.is_flow() || flow.is_resting() || flow.opener() != Side::Outside {
+            return None;
+        }
+        let left_ms = flow.deadline.millis_since(now);
+        let may_be_stray = match flow.protocol() {
+            Protocol::Tcp => !flow.tcp.has_opened() && !flow.has_former(),
+            _ => {
+                i64::from(self.idle_timeout(flow).millis()) - i64::from(left_ms) >= silence.as_millis() as i64
+            }
+        };
+        may_be_stray.then(|| Credence(!flow.is_unattended(), flow.packets(), Reverse(left_ms)))
+    }
+}
