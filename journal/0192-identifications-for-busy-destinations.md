@@ -40,4 +40,4 @@ With every size numbered, `make count` rose from 1,933 to 1,957 instructions for
 
 - More than 65,536 packets to one destination in one reassembly time. They pass, and each number waits as long as it can.
 - A counter that stays too fast once 128 destinations have left the address's twelve, or while the table is down to its reserve.
-- The takeover of a table that has had no room for the address's record. [Its options](bugs/nat64-repeats-identifications.md) all need room outside `flows.max`, which changes the size in each shard's entry. None was built.
+- The takeover of a table that has had no room for the address's record. [Its options](bugs/nat64-repeats-identifications.md) all need room outside `flows.max`, which changes the size in each shard's entry. Another was [built later](0281-a-slot-to-spare.md).

@@ -24,7 +24,7 @@ The owner no longer checks `may_enlist`, which now says only whom a shard waits 
 
 ## What is left
 - **The node is silent** when etcd is back. It died long ago, or it has the flows and has stalled; the map is the same. The shard starts afresh: `a_shard_does_not_wait_for_a_silent_node_whose_enlistment_was_not_foreseen`.
-- **A later entry leaves it out.** A rewrite that names another backup can land, and the holders then crash before that one is filled. The owner's proposal and its enlistment choose in the same order, so that takes two nodes that return together, or a takeover.
+- **A later entry leaves it out.** A rewrite that names another backup can land, and the holders then crash before that one is filled. The owner's proposal and its enlistment choose in the same order, so that takes two nodes that return together, or a takeover. That has since been [mended](0280-copies-that-no-entry-lists.md).
 - **Availability.** As with any enlisted copy, its shards stop if it fails while etcd is still down. `keel status` does not name an unlisted one as the cause, though it warns that the node does not answer.
 
 The judges of the simulator and the storm do not count an unlisted copy as a holder, because of the first two. So they excuse what they did before, and no more. That such a copy does save the shard is held by the model and by the scenarios.

@@ -269,3 +269,5 @@ Two independent tests ran on the real programs of that change, on VXLAN and on c
 | One holder; packets pass | 14; 2 | Tunnels that gave way to a neighbour's, by reading. One had kept sending into a partition, which no node could see |
 
 **An operator's trial** found that `forget --folder` trusted a damaged copy of flows, that `resend` could succeed without a forgotten node's events, that errors quoted a changed identification, and that a blackout keeps owed blocks from a dead collector.
+
+The three checks that still failed have been [examined and mended](0282-credit-only-what-was-hit.md).

@@ -40,7 +40,9 @@ A packet from inside that may be split takes a look-up and a SipHash, and one in
 Each external address in use takes one record. Destinations that share one of its twelve counters wrap it together, and each can tell how much is sent to the others (RFC 7739, section 5.3).
 While the table has no room for the record, the worker counts on alone, and a takeover may then repeat numbers. A whole packet of NAT44 still keeps its sender's own.
 
-## Still open: the takeover of a full table
+## The takeover of a full table
+
+It was mended later: see [0281](../0281-a-slot-to-spare.md).
 
 It takes a table with no vacant record from an address's first such packet until the takeover. These were weighed, and none was built.
 

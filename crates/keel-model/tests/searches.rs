@@ -360,7 +360,7 @@ mod cut_short {
     #[ignore = "a larger search"]
     fn an_enlisted_copy_is_left_out_of_two_rewrites() {
         for cluster in [ENLISTED, ENLISTED_ZONE] {
-            holds_within(3_000_000, cluster, TWO_REWRITES, &[Takeover, Recovered, Fetched]);
+            holds_within(3_000_000, cluster, Budget { packets: 0, ..TWO_REWRITES }, &[Recovered, Readmitted]);
         }
     }
 
