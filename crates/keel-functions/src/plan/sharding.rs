@@ -14,6 +14,17 @@ pub(super) const MAX_ADDRESSES: usize = 1 << 16;
 /// 2^32 divided by the golden ratio. Steps of that fraction of a circle spread more evenly than any others.
 const GOLDEN: u64 = 0x9e37_79b9;
 
+/// How far through the pool an address is, in units of 2^-64. It wraps as the addresses do, which spares a division. It may be up to
+/// 2^17 too high, and no shard begins that soon after an address.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Place(u64);
+
+impl Place {
+    fn of(number: u64, addresses: u64) -> Self {
+        Self((u128::from(number) << 64).div_ceil(addresses.into()) as u64)
+    }
+}
+
 /// Each shard has a run of the pool's addresses, and subscribers in proportion to it.
 #[derive(Debug)]
 pub(crate) struct Sharding {
@@ -23,8 +34,12 @@ pub(crate) struct Sharding {
     stride: u64,
     /// `shards / addresses` in units of 2^-64, rounded up: near enough to multiply by instead of dividing.
     share: u128,
-    /// By the low 16 bits of a subscriber, so that a router can do the same with one mask and one look-up.
-    table: Box<[ShardId]>,
+    /// `1 / addresses` and `stride / addresses` as [places](Place), and the former in units of 2^-32. All are rounded up.
+    per_address: u64,
+    per_subscriber: u64,
+    rows_per_subscriber: u64,
+    /// The address on which each [row](address_for) of subscribers begins.
+    rows: Box<[u16]>,
     /// The number of each shard's first address, and last the number of addresses.
     firsts: Box<[u64]>,
 }
@@ -36,11 +51,19 @@ impl Sharding {
         let share = (u128::from(shards) << 64).div_ceil(addresses.into());
         let firsts =
             (0..=u64::from(shards)).map(|shard| (shard * addresses).div_ceil(shards.into())).collect();
-        let mut sharding =
-            Self { shards: shards.into(), addresses, stride, share, table: Box::default(), firsts };
-        sharding.table =
-            (0..=u16::MAX).map(|low| sharding.of_address(address_for(low, stride, addresses))).collect();
-        sharding
+        let rows =
+            (0..=u64::from(u16::MAX) / addresses).map(|row| (scatter(row) % addresses) as u16).collect();
+        Self {
+            shards: shards.into(),
+            addresses,
+            stride,
+            share,
+            per_address: Place::of(1, addresses).0,
+            per_subscriber: Place::of(stride, addresses).0,
+            rows_per_subscriber: (1u64 << 32).div_ceil(addresses),
+            rows,
+            firsts,
+        }
     }
 
     pub fn shards(&self) -> usize {
@@ -53,14 +76,39 @@ impl Sharding {
 
     #[inline]
     pub fn of_subscriber(&self, subscriber: Ipv4Addr) -> ShardId {
-        self.table[usize::from(subscriber.to_bits() as u16)]
+        self.at(self.place_of_subscriber(subscriber.to_bits() as u16))
+    }
+
+    /// That of [`address_for`] a subscriber's low 16 bits. Only those count, so that a router can steer with one mask and one look-up.
+    /// Here such a table would miss the cache.
+    #[inline(always)]
+    pub fn place_of_subscriber(&self, low: u16) -> Place {
+        let row = self.rows[((u64::from(low) * self.rows_per_subscriber) >> 32) as usize];
+        self.after(Place(u64::from(low).wrapping_mul(self.per_subscriber)), row)
+    }
+
+    /// That of the pool's address of this number.
+    pub fn place_of_address(&self, number: u64) -> Place {
+        Place::of(number, self.addresses)
+    }
+
+    /// The place so many addresses further on.
+    #[inline(always)]
+    pub fn after(&self, Place(place): Place, addresses: u16) -> Place {
+        Place(place.wrapping_add(u64::from(addresses).wrapping_mul(self.per_address)))
+    }
+
+    /// The shard that has the address at a place.
+    #[inline(always)]
+    pub fn at(&self, Place(place): Place) -> ShardId {
+        ShardId(((u128::from(place) * u128::from(self.shards)) >> 64) as u16)
     }
 
     /// The same for an IPv6 prefix. It is hashed, since no 16 of its bits are sure to differ between subscribers.
     #[inline(always)]
     pub fn of_prefix(&self, subscriber: SubscriberId) -> ShardId {
         let round = |value: u64| (value ^ value >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        self.table[(round(round(subscriber.to_bits())) >> 48) as usize]
+        self.at(self.place_of_subscriber((round(round(subscriber.to_bits())) >> 48) as u16))
     }
 
     /// The shard that has the pool's address of this number.
@@ -131,4 +179,29 @@ fn scatter(value: u64) -> u64 {
 
 fn gcd(a: u64, b: u64) -> u64 {
     if b == 0 { a } else { gcd(b, a % b) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn places_give_the_shards_that_whole_numbers_do() {
+        let pools = [1, 2, 3, 27, 1302, 4096, 65_535, 65_536, 65_537, 1 << 24, (1 << 26) - 1];
+        for (addresses, shards) in
+            pools.into_iter().flat_map(|it| [1, 2, 3, 27, 1024].map(|shards| (it, shards)))
+        {
+            let Some(sharding) = (addresses >= shards).then(|| Sharding::new(shards as u16, addresses))
+            else {
+                continue;
+            };
+            let exact = |number: u64| ShardId((number * shards / addresses) as u16);
+            for low in 0..=u16::MAX {
+                let number = address_for(low, sharding.stride, addresses);
+                assert_eq!(sharding.of_subscriber(u32::from(low).into()), exact(number));
+                let further = sharding.after(sharding.place_of_address(addresses / 3), low);
+                assert_eq!(sharding.at(further), exact((addresses / 3 + u64::from(low)) % addresses));
+            }
+        }
+    }
 }
