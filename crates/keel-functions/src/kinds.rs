@@ -16,6 +16,9 @@ pub(crate) const ALL: [(Ordinary, Side); KINDS] = [
     (Datagram, Outside),
 ];
 
+/// A bit for each, by its number, that is neither a handshake's nor a close's.
+pub(crate) const PLAIN: u8 = 0b11 << number_of(Segment, Inside) | 0b11 << number_of(Datagram, Inside);
+
 #[inline(always)]
 pub(crate) const fn number_of(kind: Ordinary, side: Side) -> usize {
     2 * kind as usize + side as usize

@@ -1,16 +1,18 @@
 //! The end that owns the memory. Frames arrive in the buffers of its [`Pool`], and leave from them, with no copy.
+#![allow(unsafe_code)]
 
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use keel_memory::{prefetch_element, prefetch_to_write};
+use keel_memory::{HEADROOM, prefetch_element, prefetch_to_write};
 use socket2::SockAddr;
 
 use crate::control::new_socket;
 use crate::message::*;
-use crate::ring::{Chains, MAX_LOG2_SLOTS, Ring};
+use crate::ring::{Chains, Descriptor, MAX_LOG2_SLOTS, Ring};
 use crate::{BrokenRing, Buffer, Cache, Control, Error, Interrupt, Pool};
 use keel_memory::Region;
 
@@ -18,8 +20,8 @@ use keel_memory::Region;
 const RINGS_REGION: u16 = 0;
 const POOL_REGION: u16 = 1;
 const ETHERNET_HEADER: usize = 14;
-/// A frame of up to two cache lines is little but headers, and is prefetched whole.
-const SHORT_FRAME: usize = 128;
+/// So much of a frame is prefetched. IPv6 and TCP's options reach into its second cache line.
+const HEADERS: usize = 128;
 
 /// What the client asks for.
 #[derive(Clone, Debug)]
@@ -34,11 +36,20 @@ pub struct Settings {
     pub receive_slots: u16,
     /// The length of each sending ring, likewise.
     pub send_slots: u16,
+    /// Whether the server has verified the checksum of each frame that it sends. Their buffers then [say so](Buffer::is_vouched_for).
+    pub is_verified: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { id: 0, secret: String::new(), queues: 1, receive_slots: 1024, send_slots: 1024 }
+        Self {
+            id: 0,
+            secret: String::new(),
+            queues: 1,
+            receive_slots: 1024,
+            send_slots: 1024,
+            is_verified: false,
+        }
     }
 }
 
@@ -118,7 +129,7 @@ pub fn connect_with(
     for index in 0..settings.queues {
         let queue = add_ring(0, index, receive_log2, interrupts.get(usize::from(index)).copied())?;
         Interrupt(&queue.ring).disarm();
-        receivers.push(Receiver { queue, chains: Chains::default() });
+        receivers.push(Receiver { queue, chains: Chains::default(), is_verified: settings.is_verified });
     }
     control.send(Connect { name }, None)?;
     control.expect::<Connected>()?;
@@ -129,8 +140,9 @@ pub fn connect_with(
 struct Queue {
     ring: Ring,
     pool: &'static Pool,
-    /// By slot. The descriptors also say where these are, but the server could change those.
-    buffers: Box<[Option<Buffer>]>,
+    /// By slot, the buffers from `first` to `head`, which it owns. The descriptors also say where these are, but the server could
+    /// change those.
+    offsets: Box<[u32]>,
     /// The counter of the oldest buffer that has not been taken back.
     first: u16,
     head: u16,
@@ -138,7 +150,7 @@ struct Queue {
 
 impl Queue {
     fn new(ring: Ring, pool: &'static Pool) -> Self {
-        Self { buffers: (0..ring.slots()).map(|_| None).collect(), ring, pool, first: 0, head: 0 }
+        Self { offsets: vec![0; ring.slots()].into(), ring, pool, first: 0, head: 0 }
     }
 
     #[inline]
@@ -156,38 +168,62 @@ impl Queue {
         self.ring.consumed_of(self.first, self.head)
     }
 
-    /// There must be room. The server sees it once the ring's head has been set.
+    /// The slots of so many counters: those up to the ring's end, and then those from its start.
     #[inline(always)]
-    fn post(&mut self, buffer: Buffer, len: usize) {
-        assert!(buffer.is_from(self.pool), "a buffer of another pool was given to a memif queue");
-        let descriptor = self.ring.descriptor(self.head);
-        descriptor.flags.store(0, Relaxed);
-        descriptor.region.store(POOL_REGION, Relaxed);
-        descriptor.len.store(len as u32, Relaxed);
-        descriptor.offset.store(buffer.frame_offset(), Relaxed);
-        self.buffers[self.ring.slot(self.head)] = Some(buffer);
-        self.head = self.head.wrapping_add(1);
+    fn slots(&self, from: u16, count: usize) -> [Range<usize>; 2] {
+        let (start, end) = (self.ring.slot(from), self.ring.slots());
+        [start..end.min(start + count), 0..(start + count).saturating_sub(end)]
     }
 
-    /// The server must have consumed it.
-    #[inline]
-    fn take_back(&mut self) -> Buffer {
-        let slot = self.ring.slot(self.first);
-        self.first = self.first.wrapping_add(1);
-        self.buffers[slot].take().expect("every slot from `first` to `head` holds a buffer")
+    /// Gives up the oldest so many buffers, and returns their slots. The caller then owns them.
+    #[inline(always)]
+    fn take_back(&mut self, count: usize) -> [Range<usize>; 2] {
+        assert!(count <= self.len());
+        let slots = self.slots(self.first, count);
+        self.first = self.first.wrapping_add(count as u16);
+        slots
     }
+
+    /// Frees the oldest so many. The server must have consumed them, or be gone.
+    #[inline(always)]
+    fn free(&mut self, count: usize, cache: &mut Cache) {
+        assert!(std::ptr::eq(cache.pool(), self.pool), "a cache of another pool was given to a memif queue");
+        for slots in self.take_back(count) {
+            // SAFETY: the queue had these buffers of the pool, and has just given them up.
+            unsafe { cache.free_offsets(&self.offsets[slots]) };
+        }
+    }
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        self.free(self.len(), &mut Cache::new(self.pool));
+    }
+}
+
+/// The server sees it once the ring's head has been set.
+#[inline(always)]
+fn describe(descriptor: &Descriptor, frame_offset: u32, len: usize) {
+    descriptor.flags.store(0, Relaxed);
+    descriptor.region.store(POOL_REGION, Relaxed);
+    descriptor.len.store(len as u32, Relaxed);
+    descriptor.offset.store(frame_offset, Relaxed);
 }
 
 /// A ring from the server.
 pub struct Receiver {
     queue: Queue,
     chains: Chains,
+    is_verified: bool,
 }
 
 impl Receiver {
     /// Appends up to `most` frames to `into`, and says how many. Then it refills the ring, as far as buffers last.
     ///
     /// A descriptor that is chained, or longer than its buffer, gives an empty frame, so that it is counted.
+    ///
+    /// # Panics
+    /// If the cache is not of the connection's pool.
     #[inline]
     pub fn receive(
         &mut self,
@@ -195,31 +231,57 @@ impl Receiver {
         into: &mut Vec<Buffer>,
         most: usize,
     ) -> Result<usize, BrokenRing> {
-        let (queue, before) = (&mut self.queue, into.len());
-        let count = queue.consumed()?.min(most);
+        let count = self.queue.consumed()?.min(most);
+        if count > 0 {
+            self.take(count, into);
+        }
+        if self.queue.room() > 0 {
+            self.refill(cache);
+        }
+        Ok(count)
+    }
+
+    #[inline(always)]
+    fn take(&mut self, count: usize, into: &mut Vec<Buffer>) {
+        let (queue, mut chains, is_verified) = (&mut self.queue, self.chains, self.is_verified);
         queue.ring.prefetch(queue.first, count);
-        for _ in 0..count {
-            let descriptor = queue.ring.descriptor(queue.first);
-            let (is_whole, len) = (self.chains.is_whole_frame(descriptor), descriptor.len.load(Relaxed));
-            let mut buffer = queue.take_back();
-            if is_whole && buffer.resize(0, len as isize).is_ok() {
+        for slots in queue.take_back(count) {
+            let (pool, descriptors) = (queue.pool, &queue.ring.descriptors()[slots.clone()]);
+            into.extend(descriptors.iter().zip(&queue.offsets[slots]).map(|(descriptor, &offset)| {
+                // SAFETY: the queue had this buffer of the pool, and has just given it up.
+                let mut buffer = unsafe { Buffer::from_offset(pool, offset) };
                 prefetch_to_write(&buffer, 0);
-                prefetch_element(
-                    &buffer,
-                    if buffer.len() <= SHORT_FRAME { buffer.len().saturating_sub(1) } else { 0 },
-                );
+                if chains.is_whole_frame(descriptor) {
+                    _ = buffer.resize(0, descriptor.len.load(Relaxed) as isize);
+                }
+                prefetch_element(&buffer, buffer.len().clamp(1, HEADERS) - 1);
+                if is_verified {
+                    buffer.vouch_for_checksum();
+                }
+                buffer
+            }));
+        }
+        self.chains = chains;
+    }
+
+    #[inline(always)]
+    fn refill(&mut self, cache: &mut Cache) {
+        let queue = &mut self.queue;
+        assert!(std::ptr::eq(cache.pool(), queue.pool), "a cache of another pool was given to a memif queue");
+        let len = queue.pool.frame_bytes();
+        for slots in queue.slots(queue.head, queue.room()) {
+            let offsets = &mut queue.offsets[slots.clone()];
+            let count = cache.allocate_offsets(offsets);
+            for (descriptor, offset) in queue.ring.descriptors()[slots.clone()].iter().zip(&offsets[..count])
+            {
+                describe(descriptor, offset + HEADROOM as u32, len);
             }
-            into.push(buffer);
+            queue.head = queue.head.wrapping_add(count as u16);
+            if count < slots.len() {
+                break;
+            }
         }
-        let old_head = queue.head;
-        for _ in 0..queue.room() {
-            let Some(buffer) = cache.allocate() else { break };
-            queue.post(buffer, queue.pool.frame_bytes());
-        }
-        if queue.head != old_head {
-            queue.ring.set_head(queue.head);
-        }
-        Ok(into.len() - before)
+        queue.ring.set_head(queue.head);
     }
 
     /// How many frames have arrived and not been received.
@@ -249,11 +311,17 @@ impl Sender {
         self.0.ring.prefetch(self.0.head, frames.len().min(self.0.room()));
         let count = self.reclaim(cache)?.min(frames.len());
         if count > 0 {
-            for frame in frames.drain(..count) {
-                let len = frame.len();
-                self.0.post(frame, len);
+            let (queue, mut frames) = (&mut self.0, frames.drain(..count));
+            for slots in queue.slots(queue.head, count) {
+                let places = queue.ring.descriptors()[slots.clone()].iter().zip(&mut queue.offsets[slots]);
+                for ((descriptor, offset), frame) in places.zip(&mut frames) {
+                    assert!(frame.is_from(queue.pool), "a buffer of another pool was given to a memif queue");
+                    describe(descriptor, frame.frame_offset(), frame.len());
+                    *offset = frame.into_offset();
+                }
             }
-            self.0.ring.set_head(self.0.head);
+            queue.head = queue.head.wrapping_add(count as u16);
+            queue.ring.set_head(queue.head);
             self.0.ring.wake_receiver();
         }
         Ok(count)
@@ -262,20 +330,24 @@ impl Sender {
     /// Frees the buffers that the server has read, and says how many frames the ring now has room for.
     #[inline]
     pub fn reclaim(&mut self, cache: &mut Cache) -> Result<usize, BrokenRing> {
-        for _ in 0..self.0.consumed()? {
-            cache.free(self.0.take_back());
-        }
+        self.0.free(self.0.consumed()?, cache);
         Ok(self.0.room())
     }
 
     /// Zeroes the first bytes of so many of the oldest frames that are [in flight](Self::in_flight). A frame cannot be taken
     /// out of the ring, but with no Ethernet header it goes nowhere.
     pub fn spoil_oldest(&mut self, count: usize) {
-        for at in 0..count.min(self.0.len()) {
-            let slot = self.0.ring.slot(self.0.first.wrapping_add(at as u16));
-            let frame =
-                self.0.buffers[slot].as_mut().expect("every slot from `first` to `head` holds a buffer");
-            frame.iter_mut().take(ETHERNET_HEADER).for_each(|byte| *byte = 0);
+        let queue = &self.0;
+        for slot in queue.slots(queue.first, count.min(queue.len())).into_iter().flatten() {
+            let (offset, descriptor) = (queue.offsets[slot], &queue.ring.descriptors()[slot]);
+            // SAFETY: the queue has this buffer of the pool, and gets it back below.
+            let mut frame = unsafe { Buffer::from_offset(queue.pool, offset) };
+            // Only a server that has changed the descriptor can make that lie outside the buffer.
+            let start = descriptor.offset.load(Relaxed) as isize - frame.frame_offset() as isize;
+            if frame.resize(-start, start + ETHERNET_HEADER as isize).is_ok() {
+                frame.fill(0);
+            }
+            frame.into_offset();
         }
     }
 

@@ -116,12 +116,17 @@ impl Ring {
         unsafe { &*self.region.start().add(self.offset as usize).cast() }
     }
 
+    /// By slot.
+    #[inline]
+    pub fn descriptors(&self) -> &[Descriptor] {
+        let offset = self.offset as usize + size_of::<Header>();
+        // SAFETY: as for the header, since `at` checked that so many follow it.
+        unsafe { std::slice::from_raw_parts(self.region.start().add(offset).cast(), self.slots()) }
+    }
+
     #[inline]
     pub fn descriptor(&self, counter: u16) -> &Descriptor {
-        let offset =
-            self.offset as usize + size_of::<Header>() + self.slot(counter) * size_of::<Descriptor>();
-        // SAFETY: as for the header, and `slot` is less than the number of slots that `at` checked.
-        unsafe { &*self.region.start().add(offset).cast() }
+        &self.descriptors()[self.slot(counter)]
     }
 
     /// Starts to take so many descriptors from the peer's cache, all at once.
@@ -169,7 +174,7 @@ impl Ring {
 }
 
 /// Tells the descriptors of whole frames from those of chains, which may span several bursts.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Chains {
     is_inside_one: bool,
 }

@@ -4,13 +4,13 @@ use std::marker::PhantomData;
 use std::ops::{Deref, Range};
 use std::ptr::NonNull;
 
-use crate::{Buffer, Pool};
+use crate::Buffer;
 
 /// Dereferences to a packet's bytes. They are either borrowed, or in a [`Buffer`] that may be rewritten and [taken](Self::take).
 ///
 /// Reading costs the same either way, so one packet path serves wires with and without such buffers.
 pub struct PacketRef<'a> {
-    /// If there is a `home`, these lie within the frame of the buffer that is in it.
+    /// If there is a `home`, these are the frame of the buffer that is in it.
     bytes: NonNull<[u8]>,
     home: Option<&'a mut Option<Buffer>>,
     borrowed: PhantomData<&'a [u8]>,
@@ -35,7 +35,7 @@ impl<'a> From<&'a mut Option<Buffer>> for PacketRef<'a> {
 }
 
 impl PacketRef<'_> {
-    /// Keeps only this part of it.
+    /// Keeps only this part of it, and of the frame in its buffer.
     ///
     /// # Panics
     /// If that is out of bounds.
@@ -44,18 +44,15 @@ impl PacketRef<'_> {
         let len = self[part.clone()].len();
         // SAFETY: indexing has just checked that the start is within the bytes.
         self.bytes = NonNull::slice_from_raw_parts(unsafe { self.bytes.cast::<u8>().add(part.start) }, len);
+        if let Some(Some(buffer)) = &mut self.home {
+            buffer.cut_to(part);
+        }
     }
 
     /// Whether it has a buffer that can be taken.
     #[inline(always)]
     pub fn has_buffer(&self) -> bool {
         self.home.is_some()
-    }
-
-    /// Whether it has one, and that is of this pool.
-    #[inline(always)]
-    pub fn is_in(&self, pool: &Pool) -> bool {
-        matches!(&self.home, Some(Some(buffer)) if buffer.is_from(pool))
     }
 
     /// Whether it has one, and [the card has verified its checksum](Buffer::vouch_for_checksum).
@@ -72,13 +69,12 @@ impl PacketRef<'_> {
         Some(unsafe { self.bytes.as_mut() })
     }
 
-    /// Takes its buffer, if it has one, cut down to just these bytes. It is then empty.
+    /// Takes its buffer, if it has one. It is then empty.
     #[inline(always)]
     pub fn take(&mut self) -> Option<Buffer> {
-        let mut buffer = self.home.take()?.take()?;
-        let bytes = std::mem::replace(&mut self.bytes, (&[][..]).into());
-        buffer.cut_to(bytes.cast::<u8>().as_ptr(), bytes.len());
-        Some(buffer)
+        let buffer = self.home.take()?.take();
+        self.bytes = NonNull::slice_from_raw_parts(self.bytes.cast(), 0);
+        buffer
     }
 }
 
@@ -102,7 +98,7 @@ impl std::fmt::Debug for PacketRef<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Cache;
+    use crate::{Cache, Pool};
 
     #[test]
     fn a_part_is_rewritten_and_taken_where_it_lies() {

@@ -2,13 +2,13 @@
 
 use std::io;
 use std::mem::ManuallyDrop;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::free_set::{FreeSet, RUN};
 use crate::pages::PAGE;
-use crate::prefetch::CACHE_LINE;
+use crate::prefetch::{CACHE_LINE, prefetch_address_to_write};
 use crate::region::Region;
 
 /// The bytes before a fresh frame, into which it can grow.
@@ -31,6 +31,8 @@ pub struct Pool {
     region: Region,
     /// From one buffer's start to the next.
     stride: usize,
+    /// 2^64 divided by that and rounded up: near enough to multiply by instead of dividing.
+    per_stride: u64,
     /// The size of a buffer, with its headroom. The rest of the stride is a driver's.
     size: usize,
     buffers: usize,
@@ -90,6 +92,7 @@ impl Pool {
         Box::leak(Box::new(Self {
             region,
             stride,
+            per_stride: u64::MAX / stride as u64 + 1,
             size,
             buffers,
             free: free(buffers),
@@ -119,7 +122,7 @@ impl Pool {
     }
 
     fn number_at(&self, offset: u32) -> u32 {
-        offset / self.stride as u32
+        ((u128::from(offset) * u128::from(self.per_stride)) >> u64::BITS) as u32
     }
 }
 
@@ -163,6 +166,20 @@ impl Cache {
         self.free.pop().map(|offset| Buffer::at(self.pool, offset))
     }
 
+    /// Prefetches the first two lines of the frames of up to so many of the next buffers, to be written. Returns how many.
+    #[inline(never)]
+    pub fn prefetch_next(&mut self, most: usize) -> usize {
+        if self.free.is_empty() {
+            self.restock();
+        }
+        let next = &self.free[self.free.len().saturating_sub(most)..];
+        for &offset in next.iter().rev() {
+            let frame = self.pool.region.start().wrapping_add(offset as usize + HEADROOM);
+            [0, CACHE_LINE].into_iter().for_each(|line| prefetch_address_to_write(frame.wrapping_add(line)));
+        }
+        next.len()
+    }
+
     /// Frees a buffer more cheaply than dropping it does.
     #[inline]
     pub fn free(&mut self, buffer: Buffer) {
@@ -171,6 +188,44 @@ impl Cache {
                 self.give_back(BATCH);
             }
             self.free.push(buffer.into_offset());
+        }
+    }
+
+    /// Gives buffers to a driver that keeps its own account of them, and writes [where they are](Buffer::into_offset) to the
+    /// front of `offsets`. Returns how many, which is fewer only if the pool has run dry.
+    #[inline]
+    pub fn allocate_offsets(&mut self, offsets: &mut [u32]) -> usize {
+        let mut count = 0;
+        while count < offsets.len() {
+            if self.free.is_empty() {
+                self.restock();
+            }
+            let more = self.free.len().min(offsets.len() - count);
+            if more == 0 {
+                break;
+            }
+            let kept = self.free.len() - more;
+            offsets[count..]
+                .iter_mut()
+                .zip(self.free[kept..].iter().rev())
+                .for_each(|(to, from)| *to = *from);
+            self.free.truncate(kept);
+            count += more;
+        }
+        count
+    }
+
+    /// Frees buffers that such a driver has had.
+    ///
+    /// # Safety
+    /// As for [`Buffer::from_offset`] with this cache's pool, for each of them.
+    #[inline]
+    pub unsafe fn free_offsets(&mut self, offsets: &[u32]) {
+        for some in offsets.chunks(BATCH) {
+            if self.free.len() + some.len() > Self::CAPACITY {
+                self.give_back(BATCH);
+            }
+            self.free.extend_from_slice(some);
         }
     }
 
@@ -273,10 +328,34 @@ impl Buffer {
         Ok(())
     }
 
-    /// The frame becomes so many bytes from `start`, which must all be within it.
-    #[inline]
-    pub(crate) fn cut_to(&mut self, start: *const u8, len: usize) {
-        self.set_frame(self.start() + (start.addr() - self.frame_start().addr()), len);
+    /// The frame becomes this `part` of itself, which must be within it.
+    #[inline(always)]
+    pub(crate) fn cut_to(&mut self, part: Range<usize>) {
+        self.set_frame(self.start() + part.start, part.end - part.start);
+    }
+
+    /// Copies bytes to just before the frame, which then begins with them.
+    #[inline(always)]
+    pub fn prepend<const N: usize>(&mut self, bytes: &[u8; N]) -> Result<(), NoRoom> {
+        self.set_frame(self.start().checked_sub(N).ok_or(NoRoom)?, self.len() + N);
+        // SAFETY: the frame now has at least that many bytes.
+        unsafe { self.frame_start().cast::<[u8; N]>().write(*bytes) };
+        Ok(())
+    }
+
+    /// Adds zeros to a frame that is shorter than `N`.
+    #[inline(always)]
+    pub fn pad_to<const N: usize>(&mut self) -> Result<(), NoRoom> {
+        if self.len() >= N {
+            return Ok(());
+        }
+        if self.tailroom() < N {
+            return self.append(&[0; N][self.len()..]);
+        }
+        // SAFETY: there is that much room after the frame. A fixed number of zeros needs no call.
+        unsafe { self.frame_start().add(self.len()).write_bytes(0, N) };
+        self.set_frame(self.start(), N);
+        Ok(())
     }
 
     /// Copies bytes to the end of the frame.

@@ -32,7 +32,11 @@ pub fn prefetch_all(bytes: &[u8]) {
 /// The same for an element that is to be changed. If another core has it, that saves asking that core a second time.
 #[inline(always)]
 pub fn prefetch_to_write<T>(array: &[T], index: usize) {
-    let address = array.as_ptr().wrapping_add(index);
+    prefetch_address_to_write(array.as_ptr().wrapping_add(index));
+}
+
+#[inline(always)]
+pub(crate) fn prefetch_address_to_write<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: it changes nothing that a program can see. The few processors that lack it do nothing.
     unsafe {

@@ -2,6 +2,8 @@
 //!
 //! This only ever accepts. Whatever it does not, sound or not, is left to [`Headers::read`], and a test holds the two equal.
 
+use std::hint::select_unpredictable;
+
 use zerocopy::{FromBytes, Immutable, KnownLayout};
 
 use crate::checksum::Sum;
@@ -25,48 +27,45 @@ impl Ordinary {
     /// Which of them a [trimmed](ipv4::trim) packet is, if any.
     #[inline(always)]
     pub fn of<E: Endpoint>(packet: &[u8]) -> Option<Self> {
-        Self::of_received::<E>(packet, || false)
+        Self::of_received::<E>(packet, false)
     }
 
-    /// The same, but the payload of a long segment is not read if the card `has_verified` its checksum.
+    /// The same, but a segment is not summed if the card `has_verified` its checksum.
     #[inline(always)]
-    pub fn of_received<E: Endpoint>(packet: &[u8], has_verified: impl FnOnce() -> bool) -> Option<Self> {
+    pub fn of_received<E: Endpoint>(packet: &[u8], has_verified: bool) -> Option<Self> {
         if let Some((ip, payload)) = as_ipv6::<E>(packet) {
-            let check =
-                || is_intact(ip.pseudo_header(Protocol::Tcp as u8, payload.len()), payload, has_verified);
-            let is_whole = ip.total_len() == packet.len() && packet.len() <= u16::MAX.into();
-            return if is_whole { Self::of_payload(ip.next, payload, check) } else { None };
+            if ip.total_len() != packet.len() || packet.len() > u16::MAX.into() {
+                return None;
+            }
+            let kind = Self::of_transport(ip.next, payload)?;
+            return (has_verified
+                || kind == Self::Datagram
+                || is_intact(ip.pseudo_header(Protocol::Tcp as u8, payload.len()), payload))
+            .then_some(kind);
         }
         let (ip, payload) = ipv4::Header::ref_from_prefix(packet).ok()?;
         if !ip.is_ordinary(packet.len()) {
             return None;
         }
+        let kind = Self::of_transport(ip.protocol, payload)?;
+        if has_verified || kind == Self::Datagram {
+            return Some(kind);
+        }
+        let pseudo_header =
+            ipv4::pseudo_header(ip.source.into(), ip.destination.into(), Protocol::Tcp, payload.len());
         // A sound IP header adds nothing to a sum, and with it a bare acknowledgement is long enough to be summed quickly.
-        Self::of_payload(
-            ip.protocol,
-            payload,
-            #[inline(always)]
-            || {
-                let pseudo_header = ipv4::pseudo_header(
-                    ip.source.into(),
-                    ip.destination.into(),
-                    Protocol::Tcp,
-                    payload.len(),
-                );
-                is_intact(pseudo_header, packet, has_verified)
-            },
-        )
+        is_intact(pseudo_header, packet).then_some(kind)
     }
 
+    /// For what follows an IP header. TCP and UDP come mixed at random, so it does not branch on the protocol.
     #[inline(always)]
-    fn of_payload(protocol: u8, payload: &[u8], is_intact: impl FnOnce() -> bool) -> Option<Self> {
-        if protocol == Protocol::Tcp as u8 {
-            let (header, _) = tcp::Header::ref_from_prefix(payload).ok()?;
-            let is_sound = header.fits_in(payload.len()) && is_intact();
-            is_sound.then(|| header.ordinary_kind()).flatten()
-        } else {
-            (protocol == Protocol::Udp as u8 && udp::Header::parse(payload).is_ok()).then_some(Self::Datagram)
-        }
+    fn of_transport(protocol: u8, transport: &[u8]) -> Option<Self> {
+        let (udp, _) = udp::Header::ref_from_prefix(transport).ok()?;
+        let is_datagram = (protocol == Protocol::Udp as u8) & udp.fits_in(transport.len());
+        let otherwise = select_unpredictable(is_datagram, Some(Self::Datagram), None);
+        let Ok((tcp, _)) = tcp::Header::ref_from_prefix(transport) else { return otherwise };
+        let is_segment = (protocol == Protocol::Tcp as u8) & tcp.fits_in(transport.len());
+        select_unpredictable(is_segment, tcp.ordinary_kind(), otherwise)
     }
 
     /// The same for a packet that has been cut off after [its headers](Self::headers_len). Only what they show is checked.
@@ -136,10 +135,16 @@ impl Ordinary {
         }
     }
 
-    /// The kind that has the same [headers](Self::headers) but for TCP's flags and options, and is quickest to read.
+    /// TCP or UDP.
     #[inline(always)]
-    pub fn without_flags(self) -> Self {
-        if self == Self::Datagram { self } else { Self::Segment }
+    pub fn protocol(self) -> Protocol {
+        select_unpredictable(self == Self::Datagram, Protocol::Udp, Protocol::Tcp)
+    }
+
+    /// The [headers](Self::headers) of a packet of any of these kinds, as if it were UDP. That takes no branch on its kind.
+    #[inline(always)]
+    pub fn common_headers<E: Endpoint>(packet: &[u8]) -> Headers<E> {
+        Self::Datagram.headers(packet)
     }
 
     /// The headers of a packet that was found to be of this kind. Nothing is checked again, and its payload may be missing.
@@ -208,9 +213,8 @@ fn as_ipv6<E: Endpoint>(packet: &[u8]) -> Option<(&ipv6::Header, &[u8])> {
 }
 
 #[inline(always)]
-fn is_intact(pseudo_header: Sum, bytes: &[u8], has_verified: impl FnOnce() -> bool) -> bool {
-    bytes.len() > Sum::SHORT && has_verified()
-        || (pseudo_header + Sum::of_payload(bytes)).is_valid_unless_all_zeros()
+fn is_intact(pseudo_header: Sum, bytes: &[u8]) -> bool {
+    (pseudo_header + Sum::of_payload(bytes)).is_valid_unless_all_zeros()
 }
 
 #[inline(always)]

@@ -89,18 +89,23 @@ impl Header {
     /// Whether its length makes sense in a segment of `len` bytes.
     #[inline(always)]
     pub fn fits_in(&self, len: usize) -> bool {
-        (size_of::<Self>()..=len).contains(&self.len())
+        (self.len() >= size_of::<Self>()) & (self.len() <= len)
     }
 
     /// `None` if no segment may have its flags.
     #[inline(always)]
     pub fn ordinary_kind(&self) -> Option<Ordinary> {
-        let flags = self.flags & (SYN | FIN | RST | ACK);
-        if flags == ACK {
-            return Some(Ordinary::Segment);
-        }
-        let is_closing = (flags & !ACK == RST) | (flags == FIN | ACK);
-        (flags & !ACK == SYN).then_some(Ordinary::Opening).or(is_closing.then_some(Ordinary::Closing))
+        const BY_FLAGS: &[Option<Ordinary>; 32] = &{
+            let mut kinds = [None; 32];
+            kinds[ACK as usize] = Some(Ordinary::Segment);
+            kinds[SYN as usize] = Some(Ordinary::Opening);
+            kinds[(SYN | ACK) as usize] = Some(Ordinary::Opening);
+            kinds[(FIN | ACK) as usize] = Some(Ordinary::Closing);
+            kinds[RST as usize] = Some(Ordinary::Closing);
+            kinds[(RST | ACK) as usize] = Some(Ordinary::Closing);
+            kinds
+        };
+        BY_FLAGS[usize::from(self.flags & (SYN | FIN | RST | ACK))]
     }
 
     /// Whether it has a SYN and acknowledges nothing.

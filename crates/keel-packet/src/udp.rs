@@ -81,6 +81,13 @@ impl Header {
         Ok((header, payload))
     }
 
+    /// Whether its length makes sense in a datagram of `len` bytes.
+    #[inline(always)]
+    pub fn fits_in(&self, len: usize) -> bool {
+        let claimed = usize::from(self.len.get());
+        (claimed >= size_of::<Self>()) & (claimed <= len)
+    }
+
     /// Stores a computed checksum.
     #[inline]
     pub fn set_checksum(&mut self, checksum: [u8; 2]) {

@@ -402,6 +402,8 @@ impl<L: Layout> Spy<L> {
 
 #[deny(clippy::missing_trait_methods)]
 impl<L: Layout> BurstFunction for Spy<L> {
+    const PLAIN_KINDS: u8 = Middlebox::<L>::PLAIN_KINDS;
+
     fn reads_payload(&self, packet: &[u8]) -> bool {
         self.middlebox.reads_payload(packet)
     }
@@ -410,7 +412,7 @@ impl<L: Layout> BurstFunction for Spy<L> {
         &self,
         side: Side,
         packet: &PacketRef<'_>,
-    ) -> Result<Classified<Self::Parsed, L::Key>, DropReason> {
+    ) -> Option<Classified<Self::Parsed, L::Key>> {
         self.middlebox.classify_received(side, packet).map(with_key)
     }
 

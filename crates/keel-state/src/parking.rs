@@ -15,7 +15,7 @@ use keel_stages::Stage;
 use crate::decode::Malformed;
 use crate::engine::way_out::WayOut;
 use crate::mix::{Mix, Sample};
-use crate::owner::Verdict;
+use crate::owner::{Approved, Verdict};
 use crate::parked::{Stored, Ticket};
 use crate::{BurstFunction, Event, Member, Output, Settings, ShardId, Tally, Time};
 
@@ -27,7 +27,9 @@ const FLOW_BITS: u32 = 14;
 /// The most buffers that are kept for use again.
 const SPARE_BUFFERS: usize = 4096;
 /// The headers for so many verdicts are prefetched together.
-const PREFETCHED: usize = 32;
+const PREFETCHED: usize = 128;
+/// A queue may keep room for so many packets, however few it has.
+const USUAL_ROOM: usize = 256;
 /// The top byte of a ticket's number is the worker that parked the packet.
 const WORKER_SHIFT: u32 = 56;
 /// Sizes from which packets are parked. With all but the first, those of each flow are counted.
@@ -44,33 +46,41 @@ pub(crate) struct Parkable<'p, 'a> {
 }
 
 struct Parked {
-    /// `None` once it has left or been given up.
-    packet: Option<Stored>,
+    packet: Stored,
     since: Time,
     headers_len: u8,
     flow: Option<u16>,
 }
 
-impl Parked {
-    /// Leaves its place empty.
-    #[inline(always)]
-    fn take(&mut self) -> Self {
-        Self { packet: self.packet.take(), ..*self }
+/// Packets whose verdicts would come out of turn, by their numbers. One that has left keeps its place for a while.
+#[derive(Default)]
+struct Stragglers(VecDeque<(u64, Option<Parked>)>);
+
+impl Stragglers {
+    fn take(&mut self, number: u64) -> Option<Parked> {
+        let at = self.0.binary_search_by_key(&number, |&(number, _)| number).ok()?;
+        self.0[at].1.take()
     }
 
+    /// Takes the oldest, if it `is_too_late` for one that was parked then.
     #[inline(always)]
-    fn is_over(&self, is_too_late: impl Fn(Time) -> bool) -> bool {
-        self.packet.is_none() || is_too_late(self.since)
+    fn take_oldest_if(&mut self, is_too_late: impl Fn(Time) -> bool) -> Option<Parked> {
+        let is_over =
+            |(_, parked): &mut (u64, Option<Parked>)| parked.as_ref().is_none_or(|it| is_too_late(it.since));
+        std::iter::from_fn(|| self.0.pop_front_if(is_over)).find_map(|(_, parked)| parked)
     }
 }
 
-/// One shard's parked packets, in the order of their tickets.
+/// One shard's parked packets.
 struct Queue {
+    /// In the order of their tickets. The next verdict is nearly always the first one's, so this stays short, and in the cache.
     packets: VecDeque<Parked>,
     /// The number of the first.
     first: u64,
-    /// Those that were parked before the shard's route last [changed](Parking::reroute), each with its number.
-    earlier: VecDeque<(u64, Parked)>,
+    /// Those that the verdict on a later one has passed over. Most have been dropped by the owner.
+    passed_over: Stragglers,
+    /// Those that were parked before the shard's route last [changed](Parking::reroute).
+    earlier: Stragglers,
     bytes: usize,
     buffers: usize,
 }
@@ -81,7 +91,33 @@ impl Queue {
         let mut hasher = DefaultHasher::new();
         (me, shard).hash(&mut hasher);
         let first = (worker as u64) << WORKER_SHIFT | hasher.finish() >> (u64::BITS - WORKER_SHIFT + 1);
-        Self { packets: VecDeque::new(), first, earlier: VecDeque::new(), bytes: 0, buffers: 0 }
+        let (packets, passed_over, earlier) = Default::default();
+        Self { packets, first, passed_over, earlier, bytes: 0, buffers: 0 }
+    }
+
+    /// Takes the packet that has this number, and passes over any that are ahead of it.
+    #[inline(always)]
+    fn take(&mut self, number: u64) -> Option<Parked> {
+        let at = number.wrapping_sub(self.first) as usize;
+        if at >= self.packets.len() {
+            return self.take_straggler(number);
+        }
+        if at > 0 {
+            self.pass_over(at);
+        }
+        self.first += 1;
+        self.packets.pop_front()
+    }
+
+    #[cold]
+    fn take_straggler(&mut self, number: u64) -> Option<Parked> {
+        self.passed_over.take(number).or_else(|| self.earlier.take(number))
+    }
+
+    #[cold]
+    fn pass_over(&mut self, count: usize) {
+        self.passed_over.0.extend((self.first..).zip(self.packets.drain(..count).map(Some)));
+        self.first += count as u64;
     }
 }
 
@@ -106,6 +142,7 @@ pub(crate) struct Parking {
     of_flows: Vec<u32>,
     /// The newest comes last, and is likely to be in the cache.
     spare: Vec<Vec<u8>>,
+    approved: Approved,
 }
 
 impl Parking {
@@ -125,6 +162,7 @@ impl Parking {
             count: 0,
             of_flows: Vec::new(),
             spare: Vec::new(),
+            approved: Approved::default(),
         }
     }
 
@@ -144,10 +182,9 @@ impl Parking {
     /// Says that a shard's next headers may go another way. They may then overtake those that are on their way, by as long as a change
     /// of owner takes. So their verdicts say nothing of those packets, which wait for their own until they are stale.
     pub fn reroute(&mut self, shard: ShardId) {
-        let Queue { packets, first, earlier, .. } = &mut self.queues[shard.index()];
-        let numbers = *first..;
-        *first += packets.len() as u64;
-        earlier.extend(numbers.zip(packets.drain(..)).filter(|(_, parked)| parked.packet.is_some()));
+        let queue = &mut self.queues[shard.index()];
+        queue.pass_over(queue.packets.len());
+        queue.earlier.0.extend(queue.passed_over.0.drain(..).filter(|(_, parked)| parked.is_some()));
     }
 
     /// Whether [`wants`](Self::wants) is worth asking.
@@ -185,7 +222,8 @@ impl Parking {
     pub fn park(&mut self, now: Time, shard: ShardId, parkable: Parkable<'_, '_>) -> Option<(&[u8], Ticket)> {
         let Parkable { packet, headers_len, flow } = parkable;
         let queue = &mut self.queues[shard.index()];
-        if queue.bytes + queue.packets.len() * size_of::<Parked>() + packet.len() > self.room {
+        let places = queue.packets.len() + queue.passed_over.0.len();
+        if queue.bytes + places * size_of::<Parked>() + packet.len() > self.room {
             return None;
         }
         let stored = if packet.has_buffer() && queue.buffers + self.buffers < self.most_buffers {
@@ -201,22 +239,18 @@ impl Parking {
         let (bytes, buffers) = stored.size();
         (queue.bytes, queue.buffers) = (queue.bytes + bytes, queue.buffers + buffers);
         let parked = queue.packets.push_back_mut(Parked {
-            packet: None,
+            packet: stored,
             since: now,
             headers_len: headers_len as u8,
             flow,
         });
-        prefetch_to_write(std::slice::from_ref(parked), 4);
         if let Some(flow) = flow {
             self.of_flows.resize(1 << FLOW_BITS, 0);
             self.of_flows[usize::from(flow)] += 1;
         }
         (self.count, self.buffers) = (self.count + 1, self.buffers + buffers);
         let (node, incarnation) = (self.me.node.0.into(), self.me.incarnation.into());
-        Some((
-            &parked.packet.insert(stored).bytes()[..headers_len],
-            Ticket { node, incarnation, number: number.into() },
-        ))
+        Some((&parked.packet.bytes()[..headers_len], Ticket { node, incarnation, number: number.into() }))
     }
 
     /// Takes the verdicts off the front of a datagram, and obeys them.
@@ -231,74 +265,54 @@ impl Parking {
     ) -> Result<(), Malformed> {
         let _stage = Stage::Verdict.enter();
         while Verdict::is_next(datagram) {
-            self.prefetch_next(datagram);
-            let mut left = PREFETCHED;
-            let outcome = loop {
-                match Verdict::read(datagram) {
-                    Ok(Some(verdict)) => self.obey(now, verdict, tally, &mut way_out, output),
-                    end => break end.map(drop),
-                }
-                left -= 1;
-                if left == 0 {
-                    break Ok(());
-                }
-            };
-            tally.add(Event::VerdictsReceived, PREFETCHED - left);
+            let mut found = ArrayVec::new();
+            let outcome = self.find_packets(datagram, &mut found, tally, output);
+            // Each packet is on another page, and misses of the TLB overlap only in a short loop.
+            for (_, Parked { packet, headers_len, .. }) in &found {
+                prefetch_to_write(packet.bytes(), 0);
+                prefetch_to_write(packet.bytes(), usize::from(*headers_len).saturating_sub(1));
+            }
+            for (verdict, parked) in found.drain(..) {
+                self.send(now, verdict, parked, tally, &mut way_out, output);
+            }
+            self.approved.transmit(output);
             outcome?;
         }
         Ok(())
     }
 
-    /// Each packet is on another page, and misses of the TLB overlap only in a short loop.
+    /// Takes verdicts off the front of a datagram and their packets out of the queues, until as many are `found` as fit.
     #[inline(always)]
-    fn prefetch_next(&self, mut verdicts: &[u8]) {
-        let mut packets = ArrayVec::<_, PREFETCHED>::new();
-        for verdict in std::iter::from_fn(|| Verdict::read(&mut verdicts).ok()?).take(PREFETCHED) {
-            if let Some((_, Parked { packet: Some(packet), .. })) = self.find(&verdict) {
-                packets.push(packet.bytes());
+    fn find_packets<'a>(
+        &mut self,
+        datagram: &mut &'a [u8],
+        found: &mut ArrayVec<(Verdict<'a>, Parked), PREFETCHED>,
+        tally: &mut Tally<Event>,
+        output: &mut impl Output,
+    ) -> Result<(), Malformed> {
+        while !found.is_full()
+            && let Some(verdict @ Verdict { shard, number, .. }) = Verdict::read(datagram)?
+        {
+            tally.count(Event::VerdictsReceived);
+            let Some(parked) = self.queues.get_mut(shard.index()).and_then(|queue| queue.take(number)) else {
+                self.pass_on(verdict, tally, output);
+                continue;
+            };
+            let is_too_late = |parked_at| parked.since.since(parked_at) > REORDERING;
+            while let Some(unanswered) = self.queues[shard.index()].passed_over.take_oldest_if(is_too_late) {
+                self.discard(shard, unanswered, tally);
             }
+            self.vacate(shard, &parked);
+            found.push((verdict, parked));
         }
-        packets.iter().for_each(|packet| prefetch_to_write(packet, 0));
+        Ok(())
     }
 
-    /// Sends the packet that a verdict is for, if that is still here and is not stale (rule 10).
-    #[inline(always)]
-    fn obey(
-        &mut self,
-        now: Time,
-        verdict: Verdict<'_>,
-        tally: &mut Tally<Event>,
-        way_out: &mut WayOut<'_, impl BurstFunction>,
-        output: &mut impl Output,
-    ) {
-        let shard = verdict.shard;
-        let Some((at, &Parked { since, .. })) = self.find(&verdict) else {
-            return self.obey_earlier(now, verdict, tally, way_out, output);
-        };
-        let parked = self.queues[shard.index()].packets[at].take();
-        self.send(now, verdict, parked, tally, way_out, output);
-        self.give_up(shard, tally, |parked_at| since.since(parked_at) > REORDERING);
-    }
-
-    /// For a verdict on a packet that was parked before its shard's route changed, here or by another worker, or has been given up.
+    /// For a verdict on a packet that another worker parked before its shard moved here, or that has been given up.
     #[cold]
-    #[inline(never)]
-    fn obey_earlier(
-        &mut self,
-        now: Time,
-        verdict: Verdict<'_>,
-        tally: &mut Tally<Event>,
-        way_out: &mut WayOut<'_, impl BurstFunction>,
-        output: &mut impl Output,
-    ) {
-        let parked = self.queues.get_mut(verdict.shard.index()).and_then(|Queue { earlier, .. }| {
-            let at = earlier.binary_search_by_key(&verdict.number, |&(number, _)| number).ok()?;
-            Some(earlier[at].1.take()).filter(|parked| parked.packet.is_some())
-        });
+    fn pass_on(&self, verdict: Verdict<'_>, tally: &mut Tally<Event>, output: &mut impl Output) {
         let parked_by = (verdict.number >> WORKER_SHIFT) as usize;
-        if let Some(parked) = parked {
-            self.send(now, verdict, parked, tally, way_out, output);
-        } else if parked_by != self.worker && parked_by < self.workers {
+        if parked_by != self.worker && parked_by < self.workers {
             tally.count(Event::VerdictsSent);
             verdict.pass_to(parked_by, output);
         } else {
@@ -308,6 +322,7 @@ impl Parking {
         }
     }
 
+    /// Sends a packet as its verdict says, unless it is stale (rule 10). Most are left among the `approved`, to go together.
     #[inline(always)]
     fn send(
         &mut self,
@@ -319,11 +334,17 @@ impl Parking {
         output: &mut impl Output,
     ) {
         let (headers_len, stale_at) = (parked.headers_len.into(), parked.since + self.hold);
-        let mut packet = self.vacate(verdict.shard, parked).expect("it was just found");
+        let mut packet = parked.packet;
         if now > stale_at {
             tally.count(Event::DropStale);
         } else {
-            way_out.transmit(verdict.release(&mut packet, headers_len, stale_at), tally, output);
+            let released = verdict.release(&mut packet, headers_len, stale_at);
+            if released.has_buffer() && way_out.fits(&released) {
+                self.approved.push(released);
+            } else {
+                self.approved.transmit(output);
+                way_out.transmit(released, tally, output);
+            }
         }
         self.recycle(packet);
     }
@@ -333,54 +354,37 @@ impl Parking {
         let hold = self.hold;
         let is_stale = |parked_at| now.since(parked_at) > hold;
         for shard in (0..self.queues.len()).map(|shard| ShardId(shard as u16)) {
-            while let Some((_, parked)) =
-                self.queues[shard.index()].earlier.pop_front_if(|(_, parked)| parked.is_over(is_stale))
+            let queue = &mut self.queues[shard.index()];
+            queue.pass_over(queue.packets.iter().take_while(|parked| is_stale(parked.since)).count());
+            // A ring goes through all its room, so what a stall has needed would keep it out of the cache.
+            if queue.packets.capacity() > USUAL_ROOM.max(16 * queue.packets.len()) {
+                queue.packets.shrink_to(queue.packets.capacity() / 2);
+            }
+            while let Queue { passed_over, earlier, .. } = &mut self.queues[shard.index()]
+                && let Some(parked) =
+                    earlier.take_oldest_if(is_stale).or_else(|| passed_over.take_oldest_if(is_stale))
             {
                 self.discard(shard, parked, tally);
             }
-            self.give_up(shard, tally, is_stale);
         }
-    }
-
-    /// The packet, and its place in its queue.
-    #[inline(always)]
-    fn find(&self, verdict: &Verdict<'_>) -> Option<(usize, &Parked)> {
-        let queue = self.queues.get(verdict.shard.index())?;
-        let at = verdict.number.wrapping_sub(queue.first) as usize;
-        let parked = queue.packets.get(at)?;
-        parked.packet.is_some().then_some((at, parked))
     }
 
     /// Frees the room of a packet that has been taken out of its queue.
     #[inline(always)]
-    fn vacate(&mut self, shard: ShardId, parked: Parked) -> Option<Stored> {
-        let (queue, packet) = (&mut self.queues[shard.index()], parked.packet?);
-        let (bytes, buffers) = packet.size();
+    fn vacate(&mut self, shard: ShardId, parked: &Parked) {
+        let (queue, (bytes, buffers)) = (&mut self.queues[shard.index()], parked.packet.size());
         (queue.bytes, queue.buffers) = (queue.bytes - bytes, queue.buffers - buffers);
         if let Some(flow) = parked.flow {
             self.of_flows[usize::from(flow)] -= 1;
         }
         (self.count, self.buffers) = (self.count - 1, self.buffers - buffers);
-        Some(packet)
     }
 
-    /// Clears the front of a queue of packets that have left, and of those for which it `is_too_late`.
-    #[inline(always)]
-    fn give_up(&mut self, shard: ShardId, tally: &mut Tally<Event>, is_too_late: impl Fn(Time) -> bool) {
-        while let queue = &mut self.queues[shard.index()]
-            && let Some(parked) = queue.packets.pop_front_if(|parked| parked.is_over(&is_too_late))
-        {
-            queue.first = queue.first.wrapping_add(1);
-            self.discard(shard, parked, tally);
-        }
-    }
-
-    #[inline(always)]
+    #[inline(never)]
     fn discard(&mut self, shard: ShardId, parked: Parked, tally: &mut Tally<Event>) {
-        if let Some(packet) = self.vacate(shard, parked) {
-            tally.count(Event::PacketsUnanswered);
-            self.recycle(packet);
-        }
+        self.vacate(shard, &parked);
+        tally.count(Event::PacketsUnanswered);
+        self.recycle(parked.packet);
     }
 
     #[inline(always)]
@@ -395,12 +399,14 @@ impl Parking {
 
 impl Hash for Parking {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        for Queue { packets, first, earlier, bytes: _, buffers: _ } in &self.queues {
+        for Queue { packets, first, passed_over, earlier, bytes: _, buffers: _ } in &self.queues {
             (first, packets.len()).hash(hasher);
-            for (number, parked) in earlier {
-                parked.packet.iter().for_each(|packet| (number, packet.bytes()).hash(hasher));
+            for (is_earlier, Stragglers(stragglers)) in [(true, earlier), (false, passed_over)] {
+                for (number, parked) in stragglers {
+                    parked.iter().for_each(|parked| (is_earlier, number, parked.packet.bytes()).hash(hasher));
+                }
             }
-            packets.iter().for_each(|parked| parked.packet.as_ref().map(Stored::bytes).hash(hasher));
+            packets.iter().for_each(|parked| parked.packet.bytes().hash(hasher));
         }
     }
 }

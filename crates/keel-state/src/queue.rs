@@ -41,10 +41,16 @@ impl<L: FromBytes + IntoBytes + Immutable> PacketQueue<L> {
             && (self.bytes.len() - self.head + Self::OVERHEAD + packet.len()) as isize <= self.limit
     }
 
-    /// Counts bytes that wait elsewhere against its limit, or with a negative number stops counting them.
-    #[inline]
-    pub fn set_aside(&mut self, bytes: isize) {
-        self.limit -= bytes;
+    /// Counts so many `packets` that wait elsewhere against its limit, as if they and their `bytes` were here.
+    #[inline(always)]
+    pub fn set_aside(&mut self, packets: usize, bytes: usize) {
+        self.limit -= (packets * Self::OVERHEAD + bytes) as isize;
+    }
+
+    /// Stops counting them.
+    #[inline(always)]
+    pub fn take_back(&mut self, packets: usize, bytes: usize) {
+        self.limit += (packets * Self::OVERHEAD + bytes) as isize;
     }
 
     /// Queues a copy of `packet`. `label` may change the copy, and withdraws it by returning an error.

@@ -6,7 +6,7 @@ use std::ops::BitAnd;
 use ipnet::IpNet;
 use keel_memory::PacketRef;
 use keel_packet::{ipv4, ipv6, label, vxlan};
-use keel_state::{Released, Side, Tally, Time};
+use keel_state::{Released, ReleasedFrames, Side, Tally, Time};
 
 use super::frames::{FRAMING, NextHop, framing};
 use super::sockets::{Exit, Outlet};
@@ -32,7 +32,11 @@ fn choose<Bits: Copy + Eq + BitAnd<Output = Bits>>(
     flow: u32,
 ) -> Option<(u32, &Way)> {
     let Route { routers, .. } = routes.iter().find(|route| destination & route.mask == route.network)?;
-    Some((flow, &routers[(flow.wrapping_mul(0x85eb_ca6b) as usize * routers.len()) >> 32]))
+    match &routers[..] {
+        // Where the frame goes then depends on nothing that has yet to be read from it.
+        [only] => Some((flow, only)),
+        _ => Some((flow, &routers[(flow.wrapping_mul(0x85eb_ca6b) as usize * routers.len()) >> 32])),
+    }
 }
 
 /// For each side, the longest first.
@@ -77,6 +81,8 @@ pub struct Egress {
     wire: Wire,
     outlet: Outlet,
     routes: Routes,
+    /// On rings, each side's. A frame's ring is so known before its route is.
+    interfaces: [usize; 2],
     realms: RealmNumbers,
     tally: Tally<Counter>,
 }
@@ -92,6 +98,7 @@ impl Egress {
             outlet,
             realms: wire.realm_numbers(),
             routes: Default::default(),
+            interfaces: [Side::Inside, Side::Outside].map(|side| wire.interface_number(side)),
             tally: Tally::default(),
         }
     }
@@ -141,7 +148,27 @@ impl Egress {
         self.outlet.push(*exit, flow, framing, packet.into_packet(), stale_at, &mut self.tally);
     }
 
-    /// The same for a packet that has [a realm's label](label::for_network). It goes to an inside router, in that VLAN or VNI.
+    /// The same for packets that are in their buffers.
+    #[inline(never)]
+    pub fn transmit_all(&mut self, frames: ReleasedFrames<'_>) {
+        let (Outlet::Rings(rings), false) = (&mut self.outlet, self.wire.inside.realms) else {
+            return frames.packets().for_each(|packet| self.transmit(packet));
+        };
+        let mut bytes = 0;
+        for (side, packet, stale_at) in frames.buffers() {
+            let Some((_, (_, framing))) = self.routes.find(side, &packet) else {
+                std::hint::cold_path();
+                self.tally.count(Counter::DropNoRoute);
+                continue;
+            };
+            bytes += packet.len();
+            let header = framing.last_chunk().expect("it ends with that header");
+            rings.forward_buffer(self.interfaces[side as usize], header, packet, stale_at);
+        }
+        self.tally.add(Counter::BytesOut, bytes);
+    }
+
+    /// The same as [`transmit`](Self::transmit) for a packet that has [a realm's label](label::for_network). It goes to an inside router, in that VLAN or VNI.
     #[inline(never)]
     fn transmit_to_realm(&mut self, stale_at: Time, mut packet: PacketRef<'_>) {
         let labelled = label::read(&packet).filter(|&(number, _)| self.realms.contains(number));

@@ -13,6 +13,7 @@ use keel_state::{Side, Tally, Time};
 
 use super::frames::{FRAMING, NextHop, framing, mac_for};
 use crate::Counter;
+use crate::known_headers::KnownHeaders;
 use crate::senders::Senders;
 use crate::settings::{RealmNumbers, Wire};
 
@@ -72,6 +73,9 @@ impl Framing {
 /// Checks frames and takes the packets out.
 pub struct Ingress {
     networks: [Network; 2],
+    /// By interface, the headers of frames that are to be forwarded: each with its side, and whether it is IPv6's. A router floods
+    /// frames for a node that it has not located. So the destination counts too, or every node would forward its own copy.
+    headers: Vec<KnownHeaders<(Side, bool)>>,
     realms: RealmNumbers,
     senders: Senders,
     tally: Tally<Counter>,
@@ -96,7 +100,13 @@ impl Ingress {
                 .map(|_| None)
                 .collect(),
         });
-        Self { networks, realms: wire.realm_numbers(), senders: Senders::default(), tally: Tally::default() }
+        Self {
+            networks,
+            headers: Vec::new(),
+            realms: wire.realm_numbers(),
+            senders: Senders::default(),
+            tally: Tally::default(),
+        }
     }
 
     /// Takes what is known of each router, by its number.
@@ -118,6 +128,16 @@ impl Ingress {
                 }
             }
         }
+        let on = |interface| {
+            let of_family = |is_ipv6| {
+                let networks = self.networks.iter().filter(move |network| network.interface == interface);
+                networks.flat_map(move |network| {
+                    network.headers(is_ipv6).map(move |it| (it, (network.side, is_ipv6)))
+                })
+            };
+            KnownHeaders::new(&Vec::from_iter([false, true].into_iter().flat_map(of_family)))
+        };
+        self.headers = (0..self.networks.len()).map(on).collect();
     }
 
     /// The next hops whose BFD is down, and that sent some of the last packets. None is named more often than every few milliseconds.
@@ -170,48 +190,62 @@ impl Ingress {
         packets
     }
 
-    /// The same for bare frames, each with the number of the interface that it came from.
+    /// The same for bare frames. Each of the `bursts` comes with the number of the interface that it came from.
     pub(super) fn packets_in_frames<'a>(
         &mut self,
-        frames: impl Iterator<Item = (usize, impl Into<PacketRef<'a>>)>,
-        link: impl FnMut(LinkFrame),
-    ) -> Vec<(Side, PacketRef<'a>)> {
-        match self.senders.is_empty() {
-            true => self.unwrap_frames::<false>(frames, link),
-            false => self.unwrap_frames::<true>(frames, link),
-        }
-    }
-
-    fn unwrap_frames<'a, const NOTED: bool>(
-        &mut self,
-        frames: impl Iterator<Item = (usize, impl Into<PacketRef<'a>>)>,
+        bursts: impl IntoIterator<Item = (usize, impl IntoIterator<Item = impl Into<PacketRef<'a>>>)>,
         mut link: impl FnMut(LinkFrame),
     ) -> Vec<(Side, PacketRef<'a>)> {
         let mut packets = Vec::with_capacity(256);
-        for (interface, frame) in frames {
-            let mut frame = frame.into();
-            match self.packet_in_frame(interface, &frame) {
-                Some((side, len)) => {
-                    if NOTED {
-                        self.senders.note(side, &frame);
-                    }
-                    frame.narrow(ethernet::HEADER_LEN..ethernet::HEADER_LEN + len);
-                    packets.push((side, frame));
-                }
-                None => match self.tagged_for_realm(interface, &frame) {
-                    Some(part) => {
-                        if NOTED {
-                            self.senders.note(Side::Inside, &frame);
-                        }
-                        frame.narrow(part);
-                        packets.push((Side::Inside, frame));
-                    }
-                    None => self.take_other_frame(interface, &frame, &mut link),
-                },
+        for (interface, frames) in bursts {
+            match self.senders.is_empty() {
+                true => self.unwrap_frames::<false>(interface, frames, &mut packets, &mut link),
+                false => self.unwrap_frames::<true>(interface, frames, &mut packets, &mut link),
             }
         }
         self.tally.add(Counter::PacketsIn, packets.len());
         packets
+    }
+
+    #[inline(never)]
+    fn unwrap_frames<'a, const NOTED: bool>(
+        &mut self,
+        interface: usize,
+        frames: impl IntoIterator<Item = impl Into<PacketRef<'a>>>,
+        packets: &mut Vec<(Side, PacketRef<'a>)>,
+        link: &mut impl FnMut(LinkFrame),
+    ) {
+        for frame in frames {
+            let mut frame = frame.into();
+            let Some((side, len)) = self.packet_in_frame(interface, &frame) else {
+                self.unwrap_other(interface, frame, packets, link);
+                continue;
+            };
+            if NOTED {
+                self.senders.note(side, &frame);
+            }
+            frame.narrow(ethernet::HEADER_LEN..ethernet::HEADER_LEN + len);
+            packets.push((side, frame));
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn unwrap_other<'a>(
+        &mut self,
+        interface: usize,
+        mut frame: PacketRef<'a>,
+        packets: &mut Vec<(Side, PacketRef<'a>)>,
+        link: &mut impl FnMut(LinkFrame),
+    ) {
+        let Some(part) = self.tagged_for_realm(interface, &frame) else {
+            return self.take_other_frame(interface, &frame, link);
+        };
+        if !self.senders.is_empty() {
+            self.senders.note(Side::Inside, &frame);
+        }
+        frame.narrow(part);
+        packets.push((Side::Inside, frame));
     }
 
     /// What it has counted.
@@ -250,19 +284,12 @@ impl Ingress {
     /// The side and the length of the packet in a bare frame, if it is one to forward.
     #[inline(always)]
     fn packet_in_frame(&self, interface: usize, frame: &[u8]) -> Option<(Side, usize)> {
-        let frame = ethernet::parse(frame)?;
-        let network = &self.networks[usize::from(frame.destination != self.networks[0].mac)];
-        // A router floods frames for a node that it has not located. Every node would forward its own copy.
-        let is_ours = frame.destination == network.mac && interface == network.interface;
-        if frame.ether_type != ethernet::IPV4 {
-            let (side, packet) = network.ipv6_in_transit(frame.payload)?;
-            let is_trusted = network.ipv6_router_macs.contains(&Some(frame.source));
-            return (is_ours && is_trusted && frame.ether_type == ethernet::IPV6)
-                .then_some((side, packet.len()));
-        }
-        let is_trusted = network.router_macs.contains(&Some(frame.source));
-        let (side, packet) = network.in_transit(frame.payload)?;
-        (is_ours && is_trusted).then_some((side, packet.len()))
+        let (header, payload) = frame.split_first_chunk()?;
+        let &(side, is_ipv6) = self.headers.get(interface)?.find(header)?;
+        let network = &self.networks[side as usize];
+        let (_, packet) =
+            if is_ipv6 { network.ipv6_in_transit(payload) } else { network.in_transit(payload) }?;
+        Some((side, packet.len()))
     }
 
     /// Where a realm's packet ends, if these `bytes` have one to forward. Their frame and their [`label`] begin at these places.
@@ -348,6 +375,16 @@ fn ipv6_target(frame: &Frame<'_>) -> Option<Ipv6Addr> {
 }
 
 impl Network {
+    /// Those of its routers' frames for this node, in one family.
+    fn headers(&self, is_ipv6: bool) -> impl Iterator<Item = [u8; ethernet::HEADER_LEN]> {
+        let (routers, ether_type) = if is_ipv6 {
+            (&self.ipv6_router_macs, ethernet::IPV6)
+        } else {
+            (&self.router_macs, ethernet::IPV4)
+        };
+        routers.iter().flatten().map(move |&router| ethernet::header(self.mac, router, ether_type))
+    }
+
     /// The packet in the payload of one of its IPv4 frames, unless that is for the node itself.
     #[inline(always)]
     fn in_transit<'a>(&self, payload: &'a [u8]) -> Option<(Side, &'a [u8])> {

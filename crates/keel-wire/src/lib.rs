@@ -13,6 +13,7 @@ mod egress;
 mod frames;
 mod ingress;
 mod kernel_queues;
+mod known_headers;
 pub mod link;
 mod link_check;
 mod link_frame_limit;

@@ -538,7 +538,7 @@ fn a_worker_names_the_router_and_the_family_of_packets_that_come_without_bfd_on_
         let mut datagram = [&vxlan::header(wire.outside.vni.unwrap())[..], &link, packet].concat();
         if is_bare {
             let frame = (wire.interface_number(Side::Outside), &datagram[vxlan::HEADER_LEN..]);
-            ingress.packets_in_frames([frame].into_iter(), drop);
+            ingress.packets_in_frames([(frame.0, [frame.1])], drop);
         } else {
             let (from, datagrams) = (wire.outside.routers[0].tunnel.unwrap(), datagram.chunks_mut(2048));
             ingress.packets([keel_io::Train { from, stamp: Duration::ZERO, datagrams }].into_iter(), drop);

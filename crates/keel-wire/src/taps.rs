@@ -53,7 +53,7 @@ impl Taps {
         for (interface, tap) in self.taps.iter().enumerate() {
             for _ in 0..TAP_READS {
                 let Some(frame) = tap.receive(&mut buffer) else { break };
-                strays += ingress.packets_in_frames([(interface, frame)].into_iter(), &mut link).len();
+                strays += ingress.packets_in_frames([(interface, [frame])], &mut link).len();
             }
         }
         strays

@@ -10,18 +10,16 @@ use crate::kinds;
 use crate::{DropReason, Flow, Layout, Occupancy, flow};
 
 impl<L: Layout> BurstFunction for Middlebox<L> {
+    const PLAIN_KINDS: u8 = kinds::PLAIN;
+
     #[inline(always)]
     fn reads_payload(&self, packet: &[u8]) -> bool {
         Ordinary::claims_tcp::<L::End>(packet)
     }
 
     #[inline(always)]
-    fn classify_received(
-        &self,
-        side: Side,
-        packet: &PacketRef<'_>,
-    ) -> Result<Classified<Parsed, L::Key>, DropReason> {
-        self.classify_packet(side, packet)
+    fn classify_received(&self, side: Side, packet: &PacketRef<'_>) -> Option<Classified<Parsed, L::Key>> {
+        self.classify_usual(side, packet, packet.is_vouched_for())
     }
 
     #[inline(always)]
@@ -42,10 +40,8 @@ impl<L: Layout> BurstFunction for Middlebox<L> {
         if self.is_enveloped(side, packet) {
             return self.headers_len_enveloped(packet);
         }
-        let kind = Ordinary::of_received::<L::End>(packet, || packet.is_vouched_for())?;
-        (self.classify_ordinary(side, kind, packet, packet.len()).parsed.path != Path::Unusual
-            && !self.nat64_may_need_payload(side, packet))
-        .then(|| kind.headers_len::<L::End>(packet))
+        let Path::Ordinary(kind) = self.classify_received(side, packet)?.parsed.path else { return None };
+        (!self.nat64_may_need_payload(side, packet)).then(|| kind.headers_len::<L::End>(packet))
     }
 
     #[inline(always)]

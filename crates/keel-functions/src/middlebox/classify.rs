@@ -1,7 +1,7 @@
 //! The checks that need no state, and the key by which a packet finds its flow.
 
 use keel_packet::{Endpoint, Headers, Ordinary, Protocol, Refusal};
-use keel_state::{Classified, PacketRef, Side};
+use keel_state::{Classified, Side};
 
 use super::Middlebox;
 use crate::{DropReason, Layout, flow};
@@ -28,32 +28,37 @@ pub(super) enum Path {
 }
 
 impl<L: Layout> Middlebox<L> {
-    #[inline(always)]
     pub(super) fn classify_packet(
         &self,
         side: Side,
-        packet: &PacketRef<'_>,
+        packet: &[u8],
     ) -> Result<Classified<Parsed, L::Key>, DropReason> {
         if self.is_enveloped(side, packet) {
             return Ok(self.classify_enveloped(packet, Ordinary::of::<L::End>));
         }
-        if let Some(kind) = Ordinary::of_received::<L::End>(packet, || packet.is_vouched_for())
-            && let headers = &self.plan.resolve(side, kind.without_flags().headers(packet))
-            && self.can_go_on(headers, packet.len())
-            && self.plan.is_stranger(flow::local_and_remote(side, headers).1.address())
-        {
-            return Ok(by_its_ends::<L>(side, headers, Path::Ordinary(kind)));
-        }
-        std::hint::cold_path();
-        // Field by field, which spares the answer above a copy through memory.
-        self.classify_other(side, packet).map(|Classified { index, key, parsed }| Classified {
-            index,
-            key,
-            parsed: Parsed { side, looped: false, path: parsed.path },
-        })
+        self.classify_usual(side, packet, false).map_or_else(|| self.classify_other(side, packet), Ok)
     }
 
-    /// For a packet that is not [`Ordinary`].
+    /// For an [`Ordinary`] packet that is in no envelope, and can go on as it came. The card may have `verified` its checksum.
+    #[inline(always)]
+    pub(super) fn classify_usual(
+        &self,
+        side: Side,
+        packet: &[u8],
+        is_verified: bool,
+    ) -> Option<Classified<Parsed, L::Key>> {
+        if self.is_enveloped(side, packet) {
+            return None;
+        }
+        let kind = Ordinary::of_received::<L::End>(packet, is_verified)?;
+        let headers = &self.plan.resolve(side, Ordinary::common_headers(packet));
+        self.may_pass(side, headers, packet.len()).then(
+            #[inline(always)]
+            || by_its_ends::<L>(side, headers, Path::Ordinary(kind)),
+        )
+    }
+
+    /// For any other that is in no envelope.
     #[inline(never)]
     pub(super) fn classify_other(
         &self,
@@ -81,7 +86,7 @@ impl<L: Layout> Middlebox<L> {
         packet: &[u8],
         len: usize,
     ) -> Classified<Parsed, L::Key> {
-        self.classify_sound(side, &kind.without_flags().headers(packet), len, Path::Ordinary(kind))
+        self.classify_sound(side, &Ordinary::common_headers(packet), len, Path::Ordinary(kind))
     }
 
     #[inline(always)]
@@ -93,11 +98,17 @@ impl<L: Layout> Middlebox<L> {
         path: Path,
     ) -> Classified<Parsed, L::Key> {
         let headers = &self.plan.resolve(side, *headers);
-        let (_, remote) = flow::local_and_remote(side, headers);
-        match self.can_go_on(headers, len) && self.plan.is_stranger(remote.address()) {
+        match self.may_pass(side, headers, len) {
             true => by_its_ends::<L>(side, headers, path),
             false => as_unusual::<L>(side, false),
         }
+    }
+
+    /// Whether a packet can go on, and its far end is a host on the outside.
+    #[inline(always)]
+    fn may_pass(&self, side: Side, headers: &Headers<L::End>, len: usize) -> bool {
+        self.can_go_on(headers, len)
+            && self.plan.is_stranger(flow::local_and_remote(side, headers).1.address())
     }
 
     /// Whether a packet may take another hop, and fits it.
@@ -107,14 +118,20 @@ impl<L: Layout> Middlebox<L> {
     }
 }
 
+/// An ordinary packet needs only its [common headers](Ordinary::common_headers).
 #[inline(always)]
 pub(super) fn by_its_ends<L: Layout>(
     side: Side,
     headers: &Headers<L::End>,
     path: Path,
 ) -> Classified<Parsed, L::Key> {
-    let parsed = Parsed { side, looped: false, path };
-    Classified { index: flow::index_for(side), key: flow::key_for::<L>(side, headers), parsed }
+    let key = match path {
+        Path::Ordinary(kind) => {
+            flow::pack::<L>(side, kind.protocol(), [headers.source, headers.destination], false)
+        }
+        _ => flow::key_for::<L>(side, headers),
+    };
+    Classified { index: flow::index_for(side), key, parsed: Parsed { side, looped: false, path } }
 }
 
 /// With a key that no record has.

@@ -66,7 +66,7 @@ impl<L: Layout> Middlebox<L> {
         else {
             return self.classify_other_enveloped(packet);
         };
-        let headers = envelope.headers::<L>(kind.without_flags(), packet);
+        let headers = qualified::<L>(Some(envelope.realm), Ordinary::common_headers(&packet[envelope.len..]));
         self.classify_sound(Side::Inside, &headers, packet.len() - envelope.len, Path::Ordinary(kind))
     }
 

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use keel_packet::Ordinary;
 use keel_state::{
-    BurstFunction, Classified, Cut, Fate, Format, NetworkFunction, ShardId, ShardTime, Side, Slot, Splice,
-    Store, Timeout,
+    Classified, Cut, Fate, Format, NetworkFunction, ShardId, ShardTime, Side, Slot, Splice, Store, Timeout,
 };
 
 use super::Middlebox;
@@ -27,7 +26,7 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
     }
 
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed, L::Key>, DropReason> {
-        self.classify_received(side, &packet.into())
+        self.classify_packet(side, packet)
     }
 
     #[inline]

@@ -15,7 +15,7 @@ use zerocopy::{FromZeros, IntoBytes};
 use crate::rig::settings;
 use crate::wire::{self, CLIENT, SERVER, Tcp, subscriber};
 
-/// A middlebox that never says that a packet is ordinary.
+/// A middlebox that leaves every packet to the general path.
 pub struct General<L = Narrow>(pub Middlebox<L>);
 
 /// Passes these methods on to the middlebox.
@@ -53,7 +53,14 @@ impl<L: Layout> NetworkFunction for General<L> {
     }
 }
 
-impl<L: Layout> BurstFunction for General<L> {}
+/// It names the same kinds, so that the flows of a burst take their turns in the same order.
+impl<L: Layout> BurstFunction for General<L> {
+    const PLAIN_KINDS: u8 = Middlebox::<L>::PLAIN_KINDS;
+
+    pass_on! {
+        fn ordinary_kind(&_, parsed: &Parsed) -> Option<usize>;
+    }
+}
 
 const FLOWS: usize = 4;
 pub const SHARDS: u16 = 2;

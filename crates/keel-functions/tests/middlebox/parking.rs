@@ -64,7 +64,7 @@ fn a_payload_is_checked_unless_the_card_has_vouched_for_that_very_frame() {
         }
         let mut home = Some(buffer);
         let (function, packet) = (rig.pair.owner().function(), (&mut home).into());
-        assert_eq!(function.classify_received(Inside, &packet).is_ok(), is_vouched_for);
+        assert_eq!(function.classify_received(Inside, &packet).is_some(), is_vouched_for);
         assert_eq!(function.headers_len_received(Inside, &packet).is_some(), is_vouched_for);
         cache.free(home.unwrap());
     }

@@ -5,6 +5,7 @@ mod balance;
 mod burst;
 mod copying;
 mod custody;
+mod dispatch;
 mod faults;
 mod inspect;
 mod liveness;

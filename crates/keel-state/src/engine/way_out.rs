@@ -12,9 +12,15 @@ pub(crate) struct WayOut<'a, F: BurstFunction> {
 }
 
 impl<F: BurstFunction> WayOut<'_, F> {
+    /// Whether a packet can leave as it is.
+    #[inline(always)]
+    pub fn fits(&self, packet: &Released<'_>) -> bool {
+        self.function.fits(packet.bytes())
+    }
+
     #[inline(always)]
     pub fn transmit(&mut self, packet: Released<'_>, events: &mut Tally<Event>, output: &mut impl Output) {
-        match self.function.fits(packet.bytes()) {
+        match self.fits(&packet) {
             true => output.transmit(packet),
             false => self.refit(packet, events, output),
         }

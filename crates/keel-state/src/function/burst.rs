@@ -5,22 +5,23 @@ use crate::{Added, ClassifiedBy, Exit, InPlace, NetworkFunction, PacketRef, Plai
 /// A function as the [`Engine`](crate::Engine) runs it. Every method has a default, with which each packet goes whole to its
 /// owner and through [`process`](NetworkFunction::process).
 pub trait BurstFunction: NetworkFunction {
+    /// A bit for each [kind](Self::ordinary_kind) of packet that is worth trying as [plain](Self::process_plain). A burst's packets of
+    /// those kinds are taken first, a kind at a time. The packets of one record keep their order, and none passes one that has no kind.
+    const PLAIN_KINDS: u8 = 0;
+
     /// Whether checking a packet will read all of it, which is then prefetched. The packet has not been checked.
     fn reads_payload(&self, _packet: &[u8]) -> bool {
         false
     }
 
-    /// [`classify`](NetworkFunction::classify), for a function that can use [the card's word](PacketRef::is_vouched_for) for a checksum.
+    /// What [`classify`](NetworkFunction::classify) would say, for the packets of which that can be told quickly. It may use
+    /// [the card's word](PacketRef::is_vouched_for) for a checksum. It is inlined, and any other packet goes to `classify`.
     #[inline(always)]
-    fn classify_received(
-        &self,
-        side: Side,
-        packet: &PacketRef<'_>,
-    ) -> Result<ClassifiedBy<Self>, Self::Drop> {
-        self.classify(side, packet)
+    fn classify_received(&self, side: Side, packet: &PacketRef<'_>) -> Option<ClassifiedBy<Self>> {
+        self.classify(side, packet).ok()
     }
 
-    /// The same for a packet that came by [`Exit::Loop`], which may claim what none from the wire may.
+    /// [`classify`](NetworkFunction::classify) for a packet that came by [`Exit::Loop`], which may claim what none from the wire may.
     fn classify_looped(&self, side: Side, packet: &[u8]) -> Result<ClassifiedBy<Self>, Self::Drop> {
         self.classify(side, packet)
     }
@@ -58,12 +59,11 @@ pub trait BurstFunction: NetworkFunction {
     }
 
     /// For a packet that is worth trying [in place](Self::process_in_place): its kind, which is any number below [`KINDS`](crate::KINDS).
-    /// The fast path is compiled apart for each.
     fn ordinary_kind(&self, _parsed: &Self::Parsed) -> Option<usize> {
         None
     }
 
-    /// The fastest path, which is tried first. It rewrites the packet, and returns the side that it leaves by and what it adds to its record.
+    /// The fastest path, which is compiled apart for each of the [`PLAIN_KINDS`](Self::PLAIN_KINDS). It rewrites the packet, and returns the side that it leaves by and what it adds to its record.
     /// The record must stay [alike](crate::Record::is_alike), and its deadline must not come forward. Or else it changes nothing, and returns `None`.
     ///
     /// It must do just what `process` would have done, since the engine may use either.

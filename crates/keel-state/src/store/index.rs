@@ -43,7 +43,7 @@ impl Bucket {
     }
 }
 
-/// A search whose bucket is on its way into the cache.
+/// A search that knows its home bucket.
 #[derive(Clone, Copy)]
 pub(super) struct Search<'a> {
     bucket: &'a Bucket,
@@ -52,6 +52,17 @@ pub(super) struct Search<'a> {
 }
 
 impl Search<'_> {
+    #[inline(always)]
+    pub fn prefetch(self) {
+        prefetch(self.bucket);
+    }
+
+    /// The address of the bucket, and the tag.
+    #[inline(always)]
+    pub fn place(self) -> (usize, u32) {
+        (std::ptr::from_ref(self.bucket).addr(), self.tag)
+    }
+
     /// The first slot in the home bucket that has the right tag, and whether there is one. The latest changes may not have got there.
     ///
     /// It has no branch. Without a match, it takes the bucket's count for a slot, which is one of the table's first.
@@ -93,11 +104,10 @@ impl Index {
         self.buckets.touch();
     }
 
-    /// Prefetches the home bucket, and says where to look once it has come.
+    /// Says where to look. It does not touch the bucket.
     #[inline(always)]
     pub fn begin_search(&self, hash: u64) -> Search<'_> {
         let bucket = &self.buckets[self.home(hash)];
-        prefetch(bucket);
         Search { bucket, tag_mask: self.tag_mask, tag: self.tag(hash) }
     }
 

@@ -56,7 +56,7 @@ impl LinkQueues for ControlQueues {
             for (interface, frame) in self.receivers.frames() {
                 let choice = choose(&self.filter, frame);
                 if choice == SESSION || choice == DISCOVERY && self.discovery.admits(now) {
-                    ingress.packets_in_frames([(interface, frame)].into_iter(), |frame| frames.push(frame));
+                    ingress.packets_in_frames([(interface, [frame])], |frame| frames.push(frame));
                 } else if is_in_transit(&self.wire, frame) {
                     strays += 1;
                 } else {

@@ -30,8 +30,14 @@ const TRY_AGAIN: Duration = Duration::from_millis(100);
 /// Attaches to the interface `id`, with a queue for each of the `bells`. Frames on a queue ring its bell.
 pub(crate) fn attach(memif: &Memif, id: u32, pool: &'static Pool, bells: Vec<Arc<Bell>>) -> Result<Queues> {
     let (slots, queues) = (memif.ring_slots as u16, bells.len() as u16);
-    let settings =
-        client::Settings { id, queues, receive_slots: slots, send_slots: slots, ..Default::default() };
+    let settings = client::Settings {
+        id,
+        queues,
+        receive_slots: slots,
+        send_slots: slots,
+        is_verified: memif.checksum_offload,
+        ..Default::default()
+    };
     let mut connector = Connector {
         socket: memif.socket.clone(),
         settings,
@@ -47,11 +53,7 @@ pub(crate) fn attach(memif: &Memif, id: u32, pool: &'static Pool, bells: Vec<Arc
             (connector.share(receiver), connector.share(sender));
         connector.handovers.push((to_receiver, to_sender));
         all.push((
-            Box::new(MemifRx {
-                half: receiver,
-                slots: memif.ring_slots,
-                is_verified: memif.checksum_offload,
-            }),
+            Box::new(MemifRx { half: receiver, slots: memif.ring_slots }),
             Box::new(MemifTx { half: sender, deadlines: Deadlines::default() }),
         ));
     }
@@ -170,8 +172,6 @@ impl<T> Half<T> {
 struct MemifRx {
     half: Half<Receiver>,
     slots: usize,
-    /// Whether the server has verified the checksum of each frame that it sends.
-    is_verified: bool,
 }
 
 impl RxQueue for MemifRx {
@@ -185,15 +185,10 @@ impl RxQueue for MemifRx {
 
     fn receive(&mut self, cache: &mut Cache, into: &mut Vec<Buffer>, most: usize) -> usize {
         self.half.renew();
-        let first = into.len();
-        let waiting = self.half.try_to(|receiver| {
+        self.half.try_to(|receiver| {
             let waiting = receiver.waiting()?;
             receiver.receive(cache, into, most.min(waiting)).map(|_| waiting)
-        });
-        if self.is_verified {
-            into[first..].iter_mut().for_each(Buffer::vouch_for_checksum);
-        }
-        waiting
+        })
     }
 
     fn set_interrupts(&mut self, are_wanted: bool) -> bool {

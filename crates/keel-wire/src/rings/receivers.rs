@@ -159,15 +159,15 @@ impl Receivers {
             .flat_map(|ring| ring.burst.iter().flatten().map(|frame| (ring.interface, &frame[..])))
     }
 
-    /// The same, with the right to keep their buffers, where the pool has [some to spare](Self::with_spares_in).
-    pub(crate) fn lend(&mut self) -> impl Iterator<Item = (usize, PacketRef<'_>)> {
-        self.rings.iter_mut().flat_map(|Ring { interface, cache, burst, .. }| {
-            let (interface, may_keep) =
-                (*interface, self.keepable.is_some_and(|pool| std::ptr::eq(pool, cache.pool())));
-            burst.iter_mut().map(move |frame| match may_keep {
-                true => (interface, frame.into()),
-                false => (interface, frame.as_deref().unwrap_or_default().into()),
-            })
+    /// The same for each ring, with the right to keep their buffers, where the pool has [some to spare](Self::with_spares_in).
+    pub(crate) fn lend(&mut self) -> impl Iterator<Item = (usize, impl Iterator<Item = PacketRef<'_>>)> {
+        self.rings.iter_mut().map(|Ring { interface, cache, burst, .. }| {
+            let may_keep = self.keepable.is_some_and(|pool| std::ptr::eq(pool, cache.pool()));
+            let frames = burst.iter_mut().map(move |frame| match may_keep {
+                true => frame.into(),
+                false => frame.as_deref().unwrap_or_default().into(),
+            });
+            (*interface, frames)
         })
     }
 

@@ -12,6 +12,8 @@ use super::meter::Meter;
 
 /// So many frames leave without waiting for a flush.
 const BURST: usize = 128;
+/// So many buffers are prefetched together for copies. The card has read them last, and each is on another page.
+const PREFETCHED: usize = 64;
 
 /// What has become of some frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,6 +35,8 @@ struct Ring {
     burst: Vec<Buffer>,
     /// Of the oldest frame in the burst.
     stale_at: Time,
+    /// How many of the cache's next buffers have been prefetched.
+    prefetched: usize,
 }
 
 /// One thread's sending ring on each interface, by its number.
@@ -52,6 +56,7 @@ impl Senders {
             queue,
             burst: Vec::with_capacity(BURST),
             stale_at: Time::NEVER,
+            prefetched: 0,
         };
         let (rings, longest_frame) = (queues.into_iter().map(ring).collect(), ethernet::HEADER_LEN + mtu);
         Self { rings, longest_frame, outcomes: Sent::default(), meter: Arc::default() }
@@ -72,27 +77,29 @@ impl Senders {
         mut packet: PacketRef<'_>,
         stale_at: Time,
     ) {
-        if !packet.is_in(self.rings[interface].cache.pool()) {
-            self.outcomes.copied += 1;
-            return self.forward_copy(interface, header, &packet, stale_at);
+        match packet.take() {
+            Some(buffer) => self.forward_buffer(interface, header, buffer, stale_at),
+            None => self.forward_copy(interface, header, &packet, stale_at),
         }
-        self.forward_in_place(interface, header, packet.take(), stale_at);
     }
 
-    #[inline]
-    fn forward_in_place(
+    /// The same for a packet that has a buffer.
+    #[inline(always)]
+    pub(crate) fn forward_buffer(
         &mut self,
         interface: usize,
         header: &[u8; ethernet::HEADER_LEN],
-        packet: Option<Buffer>,
+        mut packet: Buffer,
         stale_at: Time,
     ) {
-        let frame = packet.and_then(|mut frame| {
-            frame.resize(header.len() as isize, 0).ok()?;
-            *frame.first_chunk_mut()? = *header;
-            Some(frame)
-        });
-        self.queue(interface, frame, stale_at);
+        if !packet.is_from(self.rings[interface].cache.pool()) {
+            std::hint::cold_path();
+            return self.forward_copy(interface, header, &packet, stale_at);
+        }
+        match packet.prepend(header) {
+            Ok(()) => self.queue(interface, packet, stale_at),
+            Err(_) => self.outcomes.failed += 1,
+        }
     }
 
     #[inline(never)]
@@ -103,6 +110,12 @@ impl Senders {
         packet: &[u8],
         stale_at: Time,
     ) {
+        let ring = &mut self.rings[interface];
+        if ring.prefetched == 0 {
+            ring.prefetched = ring.cache.prefetch_next(PREFETCHED);
+        }
+        (ring.prefetched, self.outcomes.copied) =
+            (ring.prefetched.saturating_sub(1), self.outcomes.copied + 1);
         self.push_with(interface, header, packet.len(), stale_at, |room| overwrite(room, packet));
     }
 
@@ -130,18 +143,17 @@ impl Senders {
             write(for_body);
             Some(frame)
         });
-        self.queue(interface, frame, stale_at);
+        match frame {
+            Some(frame) => self.queue(interface, frame, stale_at),
+            None => self.outcomes.failed += 1,
+        }
     }
 
     #[inline(always)]
-    fn queue(&mut self, interface: usize, frame: Option<Buffer>, stale_at: Time) {
-        let Some(mut frame) = frame.filter(|frame| frame.len() <= self.longest_frame) else {
-            return self.outcomes.failed += 1;
-        };
+    fn queue(&mut self, interface: usize, mut frame: Buffer, stale_at: Time) {
         // With zeros, or the padding would show one receiver another's bytes.
-        if frame.len() < ethernet::SHORTEST_FRAME
-            && frame.append(&[0; ethernet::SHORTEST_FRAME][frame.len()..]).is_err()
-        {
+        if frame.len() > self.longest_frame || frame.pad_to::<{ ethernet::SHORTEST_FRAME }>().is_err() {
+            std::hint::cold_path();
             return self.outcomes.failed += 1;
         }
         let ring = &mut self.rings[interface];
@@ -170,6 +182,8 @@ impl Ring {
     fn send(&mut self, meter: &Meter, outcomes: &mut Sent) {
         let stale_at = std::mem::replace(&mut self.stale_at, Time::NEVER);
         meter.add(&self.burst);
+        // The buffers that the card has done with are about to come first.
+        self.prefetched = 0;
         // A driver may need several system calls, and the node may have stalled since the last.
         while !self.burst.is_empty() && crate::now() <= stale_at {
             let before = self.burst.len();

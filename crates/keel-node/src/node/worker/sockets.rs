@@ -7,7 +7,8 @@ use std::time::Duration;
 use keel_io::ArrivalClock;
 use keel_stages::Stage;
 use keel_state::{
-    Channel, Member, Output, PacketRef, Released, ShardId, ShardWorkers, Side, Tally, Time, WorkerNumber,
+    Channel, Member, Output, PacketRef, Released, ReleasedFrames, ShardId, ShardWorkers, Side, Tally, Time,
+    WorkerNumber,
 };
 use keel_worker::{Datagram, Io, Progress, Read};
 use prometheus::local::LocalHistogram;
@@ -199,6 +200,11 @@ impl Output for Sockets {
     #[inline(always)]
     fn transmit(&mut self, packet: Released<'_>) {
         self.egress.transmit(packet);
+    }
+
+    #[inline(always)]
+    fn transmit_all(&mut self, frames: ReleasedFrames<'_>) {
+        self.egress.transmit_all(frames);
     }
 
     #[inline]
