@@ -23,6 +23,7 @@ impl<'a> Classifier<'a> {
     }
 
     /// Chooses `choice` for BFD and echoes that name one of the sessions. Other frames go on to the next instruction.
+    /// Those of the sessions in use come first. Those of their rivals may follow, or the same again where there is none.
     pub fn sessions(&self, discriminators: &[u32], choice: u32) -> Vec<Instruction> {
         let rules = |((_, network, router, ends), &ours)| match ends {
             Ends::V4 { .. } => {
@@ -30,7 +31,9 @@ impl<'a> Classifier<'a> {
             }
             Ends::V6 { own, .. } => self.bfd_ipv6(own, router, ours, choice),
         };
-        self.wire.sessions().zip(discriminators).flat_map(rules).collect()
+        let sessions = self.wire.sessions().chain(self.wire.sessions()).zip(discriminators).enumerate();
+        let distinct = sessions.filter(|&(at, (_, ours))| !discriminators[..at].contains(ours));
+        distinct.flat_map(|(_, session)| rules(session)).collect()
     }
 
     /// The same for a router's ARP and neighbour discovery, and for BFD from a router that does not know the session yet.

@@ -17,7 +17,7 @@ pub(crate) const DISCOVERY_FRAMES: usize = 64;
 
 /// What a wire gives the control thread. It is readable when it should be read.
 pub(crate) trait LinkQueues: AsFd + Send {
-    /// From now on, frames that carry these pass any flood. There is one for each session.
+    /// From now on, frames that carry these pass any flood. There is one for each session, and then one for each rival.
     fn set_discriminators(&mut self, discriminators: &[u32]) -> io::Result<()>;
 
     /// The frames that are waiting, and how many packets among them were meant for a worker.

@@ -17,9 +17,9 @@ use keel_state::{Cut, Member, Prefixes, Side, Time};
 use tracing::{info, warn};
 
 use super::beacon_seals::BeaconSeals;
-use super::claimants::Claimants;
+use super::claimants::{Candidate, Claimants};
 use super::discovery::{Discovery, Ends};
-use super::frames::{NextHop, framing, mac_for, new_discriminator};
+use super::frames::{NextHop, framing, mac_for};
 use super::ingress::{Ingress, LinkFrame};
 use super::link_check::{Fault, LinkCheck};
 use super::link_load::Load;
@@ -219,6 +219,11 @@ impl Neighbours {
         let at = position(&|it| it.ends.router() == sender).or_else(|| position(&is_asker));
         let neighbour = at.map(|at| &mut self.neighbours[at]);
         let Some(neighbour) = neighbour else { return };
+        if let Some(control) =
+            control.filter(|_| neighbour.claimants.rival.as_ref().is_some_and(|it| it.mac == frame.source))
+        {
+            self.changed |= neighbour.hear_rival(now, &control);
+        }
         // While BFD is up, only a frame with the discriminator is believed. Any other could be a forgery, meant to draw
         // the router's traffic or end the session. If the router has really changed, the session soon times out.
         let is_proven =
@@ -476,13 +481,19 @@ impl Neighbours {
     /// Sends what is due, and returns the next hops if they have changed.
     pub fn run(&mut self, now: Time, permit: Permit) -> Option<Vec<NextHop>> {
         self.sockets.queues.tick(now);
-        for neighbour in self.neighbours.iter_mut().filter(|it| !it.session.is_up()) {
-            if let Some(mac) = neighbour.claimants.next(now) {
-                neighbour.move_to(mac, self.timers);
+        for neighbour in &mut self.neighbours {
+            if let Some(silent) = neighbour.claimants.run(now, !neighbour.session.is_up(), self.timers) {
+                neighbour.replace(silent);
                 self.changed = true;
             }
         }
-        let told = self.sockets.set_discriminators(self.neighbours.iter().map(|it| it.hop.discriminator));
+        let rivals = self
+            .neighbours
+            .iter()
+            .map(|it| it.claimants.rival.as_ref().map_or(it.hop.discriminator, |it| it.discriminator));
+        let told = self
+            .sockets
+            .set_discriminators(self.neighbours.iter().map(|it| it.hop.discriminator).chain(rivals));
         if let (false, Err(error)) = (std::mem::replace(&mut self.is_refused, told.is_err()), told) {
             warn!("cannot steer a new BFD session to its socket ({error}); raise net.core.optmem_max");
         }
@@ -508,6 +519,12 @@ impl Neighbours {
                 if let Some(mac) = neighbour.hop.mac {
                     neighbour.send(&mut *self.sockets.queues, mac, neighbour.ends.ether_type(), 0, &packet);
                 }
+            }
+            while let Some(rival) = &mut neighbour.claimants.rival
+                && let Some(control) = rival.session.poll(since_start(now))
+            {
+                let (mac, packet) = (rival.mac, neighbour.ends.bfd(&control, source_port));
+                neighbour.send(&mut *self.sockets.queues, mac, neighbour.ends.ether_type(), 0, &packet);
             }
             let up = neighbour.session.is_up();
             if std::mem::replace(&mut neighbour.hop.up, up) != up {
@@ -635,12 +652,32 @@ impl Neighbour {
 
     /// Whoever has the old Ethernet address knows the discriminator, and may have been an impostor. So the session begins again with another.
     fn move_to(&mut self, mac: Mac, timers: BfdTimers) {
-        if self.hop.mac.replace(mac).is_some() {
-            self.hop.discriminator = new_discriminator();
-            self.session = Session::new(self.hop.discriminator, timers.min_interval, timers.multiplier);
-            self.link.forget_rounds();
-            self.signs.is_turned_off = false;
+        match self.hop.mac {
+            Some(_) => _ = self.replace(Candidate::new(mac, timers)),
+            None => self.hop.mac = Some(mac),
         }
+    }
+
+    /// Returns what was in use.
+    fn replace(&mut self, new: Candidate) -> Option<Candidate> {
+        self.link.forget_rounds();
+        self.signs.is_turned_off = false;
+        let discriminator = std::mem::replace(&mut self.hop.discriminator, new.discriminator);
+        let session = std::mem::replace(&mut self.session, new.session);
+        Some(Candidate { mac: self.hop.mac.replace(new.mac)?, discriminator, session })
+    }
+
+    /// Takes in BFD from the rival's address, and returns whether that is now the one in use.
+    fn hear_rival(&mut self, now: Time, control: &Control) -> bool {
+        let Some(rival) = self.claimants.rival.take_if(|it| it.discriminator == control.your_discriminator)
+        else {
+            // It has yet to be told the discriminator, or has forgotten it.
+            let rival = self.claimants.rival.iter_mut().filter(|_| control.your_discriminator == 0);
+            rival.for_each(|it| it.session.announce());
+            return false;
+        };
+        self.replace(rival).into_iter().for_each(|old| self.claimants.note_replaced(now, old));
+        true
     }
 
     fn refresh_address(&mut self, socket: &mut dyn LinkQueues) {

@@ -26,6 +26,8 @@ struct Rig {
     hops: Vec<NextHop>,
     tunnel: UdpSocket,
     routers: [Session; 2],
+    /// Theirs.
+    mac: Mac,
     now: Time,
     failure_timeout: Duration,
     permit: Permit,
@@ -71,6 +73,7 @@ impl Rig {
             hops,
             tunnel,
             routers,
+            mac: ROUTER,
             now: crate::now(),
             failure_timeout,
             permit: Permit::Up,
@@ -88,14 +91,14 @@ impl Rig {
                 self.hops = hops;
             }
             for (side, to, ether_type, payload) in self.take_sent() {
-                let control = Control::parse_ip(&payload).filter(|_| to == ROUTER && !self.is_cut);
+                let control = Control::parse_ip(&payload).filter(|_| to == self.mac && !self.is_cut);
                 control.inspect(|(.., control)| self.routers[side].handle(elapsed, control));
                 self.sent.push((to, ether_type, payload));
             }
             for side in [Side::Inside, Side::Outside] {
                 while let Some(control) = self.routers[side as usize].poll(elapsed) {
                     if !self.is_cut {
-                        self.send_bfd(side, ROUTER, &control);
+                        self.send_bfd(side, self.mac, &control);
                     }
                 }
             }
@@ -322,10 +325,54 @@ fn forged_arp_does_not_keep_a_session_down_after_a_dip() {
         for _ in 0..millis {
             rig.forge_arp();
             rig.run(1);
+            assert_eq!(rig.hops[0].mac, Some(ROUTER));
         }
         assert_eq!(rig.node.routers(rig.now), routers);
     }
-    assert!(rig.sent.iter().all(|(to, ..)| *to != THIEF));
+    let is_trial = |packet| {
+        Control::parse_ip(packet).is_some_and(|(.., it)| it.my_discriminator != rig.hops[0].discriminator)
+    };
+    assert!(rig.sent.iter().all(|(to, _, packet)| *to != THIEF || is_trial(packet)));
+}
+
+/// It has another Ethernet address, and sessions of its own.
+#[test]
+fn a_standby_router_is_followed_as_soon_as_it_answers_bfd() {
+    const STANDBY: Mac = [2, 0, 0, 0, 0, 2];
+    let mut rig = Rig::new();
+    rig.run(2000);
+    (rig.mac, rig.routers) =
+        (STANDBY, [3, 4].map(|discriminator| Session::new(discriminator, 10 * MILLISECOND, 6)));
+    rig.routers.iter_mut().for_each(|router| router.permit(Permit::Up));
+    for _ in 0..15 {
+        rig.forge_arp_from(STANDBY);
+        rig.run(10);
+    }
+    assert_eq!((rig.hops[0].mac, rig.hops[0].up), (Some(STANDBY), true));
+    rig.run(3000);
+    assert!(rig.hops.iter().all(|hop| hop.mac == Some(STANDBY) && hop.up));
+}
+
+#[test]
+fn a_router_that_is_back_within_two_seconds_ousts_a_host_that_answered_bfd_in_its_place() {
+    let (mut rig, mut thief) = (Rig::new(), Session::new(3, 10 * MILLISECOND, 6));
+    thief.permit(Permit::Up);
+    rig.run(2000);
+    for (is_cut, millis, expected) in [(true, 500, THIEF), (false, 1100, ROUTER), (false, 3000, ROUTER)] {
+        rig.is_cut = is_cut;
+        for _ in 0..millis {
+            let elapsed = rig.now.since(Time::default());
+            for (.., payload) in rig.sent.drain(..).filter(|(to, ..)| *to == THIEF) {
+                Control::parse_ip(&payload).inspect(|(.., control)| thief.handle(elapsed, control));
+            }
+            while let Some(control) = thief.poll(elapsed) {
+                rig.send_bfd(Side::Inside, THIEF, &control);
+            }
+            rig.forge_arp();
+            rig.run(1);
+        }
+        assert_eq!((rig.hops[0].mac, rig.hops[0].up), (Some(expected), true), "after {millis} ms");
+    }
 }
 
 #[test]

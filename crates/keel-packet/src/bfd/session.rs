@@ -214,7 +214,7 @@ impl Session {
 
     /// Sends at once, with Poll. A change of interval needs that (section 6.8.3), and at other times it draws
     /// an answer from an end that would otherwise wait up to a second.
-    fn announce(&mut self) {
+    pub fn announce(&mut self) {
         self.sent_at = None;
         self.polling = true;
     }

@@ -76,7 +76,7 @@ pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, NeighbourS
             }
         }
         for name in &trunk.devices {
-            let (program, its_sessions) = Program::load(&trunk.stations, wire.sessions().count())
+            let (program, its_sessions) = Program::load(&trunk.stations, 2 * wire.sessions().count())
                 .map_err(|error| explain(name, error))?;
             devices.push(Device::open(name, program, wire.zero_copy, &of_workers)?);
             programs.push(its_sessions);
