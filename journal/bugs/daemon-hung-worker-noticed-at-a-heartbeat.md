@@ -9,7 +9,7 @@ A hang takes 250 ms to tell from a slow step. The pulse thread then saw it only 
 ## Fix
 The pulse thread wakes when the 250 ms are up (`Watchdog::deadline`).
 
-The 250 ms stay. `slow_workers_are_reported_and_not_replaced` requires that a step of 240 ms is no hang, and until it ends such a step shows the watchdog just what a hang does. The two were [told apart later](daemon-hung-worker-leaves-no-margin.md).
+The 250 ms stay. `slow_workers_are_reported_and_replaced_only_if_most_nodes_do_better` requires that a step of 240 ms is no hang, and until it ends such a step shows the watchdog just what a hang does. The two were [told apart later](daemon-hung-worker-leaves-no-margin.md).
 
 ## Test
 `slow_worker::a_hung_worker_is_noticed_without_waiting_for_a_heartbeat_and_replaced_within_300_ms`, in `keel-sim`, which was seen to fail without the fix. The audit's episode was not run again.

@@ -27,14 +27,14 @@ pub use balance::{Domain, Strain, WorkerLoad};
 pub use command::Command;
 pub use control::{Action, Beacon, Claim, Control, Forwarding, REWRITES_AT_ONCE, Readiness, Routers};
 pub use detector::Verdict;
-pub use heartbeat::{BeaconPort, RouterLoss, Traffic};
+pub use heartbeat::{BeaconPort, RouterLoss, Traffic, Unfit};
 pub use map::Map;
 pub use members::{Duty, MAX_WORKERS, Members, Registration};
 pub use opinion::{Health, Opinion, Opinions};
 pub use outbox::{Leadership, Outbox, Write};
 pub use paths::{
-    BadPath, Failure, Finding, Grade, Overdue, PathCounts, PathFault, PathReport, Received, Sent, Suspect,
-    WITNESSES, worker_pairs,
+    BadPath, Delivery, Failure, Finding, Grade, Overdue, PathCounts, PathFault, PathReport, Received, Sent,
+    Suspect, WITNESSES, worker_pairs,
 };
 pub use placement::{Layout, MOST_COPIES_ON_NODE, Placement};
 pub use proposal::{Failover, Proposal, Rewrite};

@@ -162,7 +162,7 @@ mod tests {
 
     #[test]
     fn an_etcd_that_is_slow_or_drops_writes_gets_ever_fewer_by_one_member_after_another() {
-        assert_eq!(copies(1000, |_| [Some(LED); 3]), [(0, 0), (100, 1), (400, 0)]);
+        assert_eq!(copies(1000, |_| [Some(LED); 3]), [(0, 0), (100, 1), (300, 2), (600, 0)]);
     }
 
     #[test]

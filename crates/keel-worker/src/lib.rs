@@ -10,8 +10,9 @@
 //! | what is given up in overload | `overload`, `growth` |
 //! | how paths to other nodes are probed and counted | `probes` |
 //! | how a peer is tested before it is given up | `pings` |
-//! | when a worker counts as slow, and when as hung | `watchdog` |
+//! | when a worker counts as slow, and when as hung | `watchdog`, `delivery` |
 
+mod delivery;
 mod freshness;
 mod growth;
 mod io;

@@ -53,6 +53,8 @@ const RETEST_AFTER: u32 = 100;
 const RECHECK_AFTER: u32 = 10;
 /// While a fault of the whole network begins, nearly every peer is a suspect, and pings must not add much to the trouble.
 const TESTS_AT_ONCE: usize = 4;
+/// In the long run all tests together send no more than those of one suspect would. They may be ahead of that by so many probe intervals.
+const AHEAD_BY: u32 = 100;
 
 /// Who is pinged in a test, by place: the suspect, its relay each way, and the witnesses.
 const RELAYS: Range<usize> = 1..3;
@@ -228,12 +230,14 @@ pub(crate) struct Pings {
     tests: Vec<Test>,
     tests_begun: u32,
     next_burst_at: Time,
+    /// When the bursts so far will have been paid for.
+    paid_at: Time,
 }
 
 impl Pings {
     pub fn new(me: NodeId, probe_interval: Duration) -> Self {
-        let (peers, tests, tests_begun, next_burst_at) = Default::default();
-        Self { me, probe_interval, peers, tests, tests_begun, next_burst_at }
+        let (peers, tests, tests_begun, next_burst_at, paid_at) = Default::default();
+        Self { me, probe_interval, peers, tests, tests_begun, next_burst_at, paid_at }
     }
 
     pub fn meet(&mut self, node: &Registration) {
@@ -302,8 +306,8 @@ impl Pings {
         if self.deadline().is_none_or(|deadline| now < deadline) {
             return false;
         }
-        self.next_burst_at = now + self.probe_interval / BURSTS_IN_INTERVAL;
         let (mut tests, mut has_failed) = (std::mem::take(&mut self.tests), false);
+        let mut pinged = BTreeSet::new();
         // A long test must not keep another waiting.
         let has_room = tests.len() <= TESTS_AT_ONCE;
         for test in tests.iter_mut().take(TESTS_AT_ONCE).filter(|test| test.starts_at <= now) {
@@ -324,6 +328,7 @@ impl Pings {
             };
             let Some(outcome) = outcome else {
                 self.send_burst(now, test, io);
+                pinged.insert(test.suspect.node);
                 continue;
             };
             test.tally = Tally::default();
@@ -339,6 +344,9 @@ impl Pings {
         }
         tests.sort_by_key(|test| test.starts_at);
         self.tests = tests;
+        self.paid_at = self.paid_at.max(now) + self.probe_interval * pinged.len() as u32 / BURSTS_IN_INTERVAL;
+        let overdrawn = self.paid_at.since(now + AHEAD_BY * self.probe_interval);
+        self.next_burst_at = now + overdrawn.max(self.probe_interval / BURSTS_IN_INTERVAL);
         has_failed
     }
 

@@ -8,6 +8,7 @@ use keel_state::{Cause, Entry, Member, NodeId, ShardId, Standing, Time};
 
 use super::{Control, REWRITES_AT_ONCE};
 use crate::detector::Peer;
+use crate::heartbeat::Fitness;
 use crate::{Proposal, Rewrite};
 
 impl Control {
@@ -66,8 +67,16 @@ impl Control {
     /// Whether the others could do without this node. Most peers, and enough to hold a shard, must be heard and be able to
     /// write the failovers that would replace it. And it must not have what may be a shard's last complete copy.
     pub fn can_be_spared(&self, now: Time) -> bool {
-        let lately = self.settings.max_timeout + self.detector.slack();
-        let is_heard = |peer: &Peer| now.since(peer.heard_at) <= lately;
+        self.can_be_spared_by(now, |peer| !matches!(peer.view.fitness, Fitness::Aside(_)))
+    }
+
+    pub(super) fn is_heard(&self, now: Time, peer: &Peer) -> bool {
+        now.since(peer.heard_at) <= self.settings.max_timeout + self.detector.slack()
+    }
+
+    /// The same, without the peers that do not `count`.
+    pub(super) fn can_be_spared_by(&self, now: Time, counts: impl Fn(&Peer) -> bool) -> bool {
+        let is_heard = |peer: &Peer| self.is_heard(now, peer) && counts(peer);
         let able = self.detector.peers().filter(|peer| is_heard(peer) && peer.view.reaches_store).count();
         let is_there = |member: Member| {
             self.detector.peer(member.node).is_some_and(|peer| peer.member == member && is_heard(peer))

@@ -14,7 +14,7 @@ use keel_state::{Epoch, Member, NodeId, ShardId, Time};
 
 pub(crate) use self::rejections::Rejections;
 use self::routes::{Connection, Routes};
-use crate::heartbeat::{Heartbeat, View};
+use crate::heartbeat::{Fitness, Grades, Heartbeat, View};
 use crate::node_map::NodeMap;
 use crate::paths::Grade;
 use crate::timers::Lateness;
@@ -28,6 +28,8 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
 const LOSER_WAITS: Duration = Duration::from_millis(500);
 /// Peers that are not close and get a heartbeat at each beat, at most. In a cluster this small, all do.
 const TURNS_IN_BEAT: usize = 8;
+/// In a larger one the detector runs no more often than this.
+const RUN_EVERY: Duration = Duration::from_millis(2);
 /// A stall that begins within this many timeouts of the last one's end belongs to the same series.
 const SERIES_WITHIN: u32 = 4;
 
@@ -94,6 +96,8 @@ pub(crate) struct Detector {
     timers: Timers,
     partners: Vec<NodeId>,
     peers: NodeMap<Peer>,
+    /// Those of all the peers, as of the last run.
+    inbound: Grades,
     last_run: Time,
     /// When this node last woke from a stall, and whether that was not the first of a series.
     woke_at: Time,
@@ -174,6 +178,7 @@ impl Detector {
             timers: Timers::new(settings.heartbeat, settings.min_timeout),
             partners: Vec::new(),
             peers: NodeMap::new(),
+            inbound: Grades::default(),
             last_run: now,
             woke_at: now,
             keeps_stalling: false,
@@ -234,6 +239,11 @@ impl Detector {
 
     pub fn routes(&self) -> Routes<'_> {
         Routes { me: self.me, detector: self }
+    }
+
+    /// The earliest that news may make it run again. In a large cluster a run takes long, and in trouble every heartbeat is news.
+    pub fn rests_until(&self) -> Time {
+        if self.period() > 1 { self.last_run + RUN_EVERY } else { Time::default() }
     }
 
     /// Whether there is a [new](Peer::is_new) peer.
@@ -304,7 +314,7 @@ impl Detector {
         let (wait, ceiling) = (peer.wait(now, echo), self.settings.max_timeout);
         if !(peer.every_beat && heartbeat.every_beat) || now.since(peer.heard_at) > ceiling {
             peer.steady_since = now;
-        } else if wait <= ceiling {
+        } else if wait <= ceiling && !matches!(heartbeat.view.fitness, Fitness::Aside(_)) {
             self.lateness.note(now, wait.saturating_sub(heartbeat.timers.heartbeat()));
         }
         (peer.stamp, peer.heard_at, peer.wants_close) = (Some(heartbeat.stamp), now, heartbeat.close);
@@ -365,6 +375,7 @@ impl Detector {
             self.wake(now);
         }
         self.last_run = now;
+        self.inbound = Grades::new(self.peers().map(|peer| (peer.member.node, peer.connection.inbound)));
         let mut before = self.follow_contact(now);
         self.draw_close(now);
         // In a small cluster, peers that fail together are lost together.

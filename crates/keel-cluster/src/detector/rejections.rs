@@ -192,7 +192,9 @@ impl Rejections {
             if way.is_none() && !peer.connection.rejected && !self.cases.contains_key(&node) {
                 continue;
             }
-            let is_spared = way >= Some(Grade::Down) && (is_alone || self.indispensable.contains(&node));
+            let is_no_worse = detector.routes().shares_trouble_with(node);
+            let is_spared =
+                way >= Some(Grade::Down) && (is_alone || is_no_worse || self.indispensable.contains(&node));
             let case = self.cases.entry(node).or_default();
             case.follow_way(now, way, peer, detector);
             case.judge(now, is_spared, detector);
@@ -200,7 +202,7 @@ impl Rejections {
             changes.extend((is_rejected != peer.connection.rejected).then_some((node, is_rejected)));
 
             let suspect = way
-                .filter(|_| !is_spared)
+                .filter(|_| !is_spared && !is_no_worse)
                 .and_then(|way| suspect(detector, peer, way, is_rejected, case.may_relapse(now)));
             let suspect = suspect.filter(|it| !is_rejected || all_keep_up(detector, it));
             // A better way to it must not be judged by what the last one lost.

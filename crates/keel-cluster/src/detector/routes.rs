@@ -13,8 +13,6 @@ use crate::paths::{Grade, WITNESSES};
 
 /// How many peers a node asks for a heartbeat at every beat because of their paths.
 const MOST_WATCHED: usize = 4;
-/// With no more bad paths to each node than this, one relay can bear them all.
-const FEW_BAD_PATHS: usize = 8;
 
 /// What a node remembers of its paths to and from one peer.
 #[derive(Clone, Copy, Default)]
@@ -51,39 +49,25 @@ impl Routes<'_> {
     pub fn review(&self, peer: &Peer) -> Connection {
         let Connection { inbound, rejected, .. } = peer.connection;
         let tested = self.ends(peer).iter().all(|&(from, to)| self.grade(from, to) != Grade::Untested);
-        let rejected = rejected || self.worst_way(peer) == Some(Grade::Blocked);
+        let is_blocked = self.ends(peer).iter().any(|&(from, to)| self.grade(from, to) == Grade::Blocked);
+        let rejected = rejected || is_blocked && self.worst_way(peer) == Some(Grade::Blocked);
         Connection { inbound, tested, rejected }
     }
 
     /// The relay for each peer that needs one.
-    ///
-    /// After the whole network has lost datagrams, only a node that has started since has sound paths, and it cannot carry
-    /// everybody's traffic. So a path that is no worse than nearly all others to both its ends is used while it carries anything.
     pub fn detours(&self) -> Vec<(NodeId, Member)> {
-        let is_mostly_bad = LazyCell::new(|| self.has_mostly_bad_paths(self.me));
-        let is_as_bad_as_all = |to| {
-            matches!(self.grade(self.me, to), Grade::Down | Grade::Lossy)
-                && *is_mostly_bad
-                && self.has_mostly_bad_paths(to)
-        };
         let detour = |peer: &Peer| Some((peer.member.node, self.route(self.me, peer.member.node).relay?));
-        let mut detours: Vec<_> = self
-            .detector
-            .in_contact()
-            .filter(|peer| !is_as_bad_as_all(peer.member.node))
-            .filter_map(detour)
-            .collect();
+        let mut detours: Vec<_> = self.detector.in_contact().filter_map(detour).collect();
         detours.extend(self.chains().into_iter().map(|chain| (chain.to, chain.first)));
         detours.sort_unstable_by_key(|&(to, _)| to);
         detours
     }
 
-    /// Whether many paths to a node are not sound, and over three in four.
-    fn has_mostly_bad_paths(&self, to: NodeId) -> bool {
-        let senders = || self.detector.in_contact().map(|peer| peer.member.node).filter(|&from| from != to);
-        let bad =
-            senders().filter(|&from| !matches!(self.grade(from, to), Grade::Sound | Grade::Untested)).count();
-        bad > FEW_BAD_PATHS && 4 * bad > 3 * senders().count()
+    /// Whether nearly all paths to both this node and the peer are bad, so that the fault is the whole network's. It is often
+    /// congestion, which detours, pings and evictions would all feed. And the few nodes with sound paths could not carry everybody's traffic.
+    pub fn shares_trouble_with(&self, peer: NodeId) -> bool {
+        self.detector.peer(peer).is_some_and(|peer| peer.view.inbound.are_mostly_bad())
+            && self.detector.inbound.are_mostly_bad()
     }
 
     /// The peers that are out of contact but that hand-offs reach: by one relay, by two, and so on.
@@ -173,10 +157,12 @@ impl Routes<'_> {
     /// The direct path, unless a relay offers a better way. One of `from` and `to` is this node.
     pub fn route(&self, from: NodeId, to: NodeId) -> Route {
         let direct = Route { relay: None, grade: self.grade(from, to) };
-        if matches!(direct.grade, Grade::Sound | Grade::Untested) {
+        let far_end = if from == self.me { to } else { from };
+        if matches!(direct.grade, Grade::Sound | Grade::Untested)
+            || direct.grade >= Grade::Down && self.shares_trouble_with(far_end)
+        {
             return direct;
         }
-        let far_end = if from == self.me { to } else { from };
         let sender = self.detector.peer(from);
         let worse_leg = |relay| match sender.is_some_and(|it| it.view.dead_outbound.contains(relay)) {
             true => Grade::Dead,

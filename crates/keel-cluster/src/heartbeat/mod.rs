@@ -5,11 +5,14 @@ mod parts;
 use keel_state::{Entry, Epoch, Formats, NodeId, ShardId, Since};
 use serde::{Deserialize, Serialize};
 
-pub use self::parts::{BeaconPort, RouterLoss, Traffic};
-pub(crate) use self::parts::{Introduction, Weight};
+pub use self::parts::{BeaconPort, RouterLoss, Traffic, Unfit};
+pub(crate) use self::parts::{Fitness, Introduction, Weight};
 use crate::balance::NodeLoad;
 use crate::paths::{Grade, SenderReport};
 use crate::{Proposal, Timers};
+
+/// With no more bad paths to each node than this, one relay can bear them all.
+const FEW_BAD_PATHS: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
@@ -100,6 +103,9 @@ pub(crate) struct View {
     /// The lost nodes that have just come back, and had not been in the routes meanwhile. It is for those who reach them only by a relay.
     #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
     pub excused: NodeSet,
+    /// How well it does its share.
+    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
+    pub fitness: Fitness,
 }
 
 impl View {
@@ -117,18 +123,26 @@ pub(crate) struct Grades {
 }
 
 impl Grades {
+    /// They come in order of node.
     pub fn new(grades: impl Iterator<Item = (NodeId, Grade)> + Clone) -> Self {
         let sound = grades.clone().filter(|&(_, grade)| grade == Grade::Sound).map(|(node, _)| node);
         let bad = grades.filter(|(_, grade)| !matches!(grade, Grade::Sound | Grade::Untested));
         Self { sound: sound.collect(), bad: bad.collect() }
     }
 
+    /// Whether too many are bad for one relay to bear, and over three in four.
+    pub fn are_mostly_bad(&self) -> bool {
+        let sound: u32 = self.sound.0.iter().map(|byte| byte.count_ones()).sum();
+        self.bad.len() > FEW_BAD_PATHS.max(3 * sound as usize)
+    }
+
     pub fn grade(&self, node: NodeId) -> Grade {
         match self.sound.contains(node) {
             true => Grade::Sound,
-            false => {
-                self.bad.iter().find(|(bad, _)| *bad == node).map_or(Grade::Untested, |&(_, grade)| grade)
-            }
+            false => self
+                .bad
+                .binary_search_by_key(&node, |&(bad, _)| bad)
+                .map_or(Grade::Untested, |at| self.bad[at].1),
         }
     }
 }

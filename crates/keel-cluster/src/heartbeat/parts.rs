@@ -1,4 +1,4 @@
-//! What a heartbeat says of its sender's routers, and of partitions.
+//! What a heartbeat says of its sender's routers and fitness, and of partitions.
 
 use std::cmp::Reverse;
 use std::net::Ipv4Addr;
@@ -56,5 +56,47 @@ impl RouterLoss {
             latest: self.latest.max(other.latest),
             routers: self.routers.max(other.routers),
         }
+    }
+}
+
+/// How well a node does its share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Fitness {
+    /// It has no room for more, or does not say.
+    #[default]
+    Strained,
+    /// It has room. A worker gets through so many thousand packets in a second of work, and has had none if that is zero.
+    Fit {
+        pace: u16,
+    },
+    /// It may be about to stand aside.
+    Failing,
+    Aside(Unfit),
+}
+
+/// Why a node that runs has had itself replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unfit {
+    /// It kept dropping packets for want of time, and got through far fewer than its peers can.
+    Slow,
+    /// It kept losing touch with all its peers.
+    Flapping,
+}
+
+impl Unfit {
+    /// For the operator, about the node with this `name`.
+    pub fn warning(self, name: &str) -> String {
+        let (fault, remedy) = match self {
+            Self::Slow => {
+                ("is too slow, and dropped packets that other nodes have room for", "its CPUs and its memory")
+            }
+            Self::Flapping => (
+                "keeps losing touch with the other nodes",
+                "its link to them, and whether its machine freezes",
+            ),
+        };
+        format!(
+            "{name} {fault}, so it has given up its shards and its routes until that has stopped; check {remedy}"
+        )
     }
 }

@@ -54,6 +54,19 @@ pub struct PathCounts {
     pub received: Received,
 }
 
+/// What a worker has got done since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Delivery {
+    /// The packets that it has sent on, or dropped on purpose.
+    pub handled: u64,
+    /// Those that it has dropped because they had waited too long.
+    pub dropped: u64,
+    /// The time that it has worked.
+    pub busy: Duration,
+    /// Whether it is overloaded at present.
+    pub is_overloaded: bool,
+}
+
 /// One worker's counts.
 #[derive(Clone, Debug, Default)]
 pub struct PathReport {
@@ -73,4 +86,6 @@ pub struct PathReport {
     pub findings: Vec<Finding>,
     /// Its shards' load, if it has just measured that.
     pub load: Option<WorkerLoad>,
+    /// What it has got done.
+    pub delivery: Delivery,
 }

@@ -1,19 +1,28 @@
 //! What a node makes of its workers' reports on paths.
 
-use keel_cluster::{PathCounts, PathReport, Readiness, Received, Sent};
+use keel_cluster::{Action, Command, PathCounts, PathReport, Readiness, Received, Sent};
 use keel_state::testing::member;
 
 use crate::cluster::Cluster;
 
 /// Every node reports that every path has lost nine datagrams in ten.
 fn storm(cluster: &mut Cluster) {
+    storm_but_for(cluster, |_, _| false);
+}
+
+fn storm_but_for(cluster: &mut Cluster, is_spared: impl Fn(usize, usize) -> bool) {
     for report in 2..12 {
-        let received =
-            Received { datagrams: 10 * report, expected: 100 * report, probe: report, ..Received::default() };
-        let path = |peer| PathCounts { peer: member(peer), peer_worker: 0, sent: Sent::default(), received };
-        let paths = (0..cluster.nodes.len()).map(path).collect();
-        let report = PathReport { read_up_to: cluster.now, paths, ..PathReport::default() };
-        cluster.nodes.iter_mut().for_each(|node| node.handle_path_report(cluster.now, &report));
+        for to in 0..cluster.nodes.len() {
+            let path = |from| {
+                let datagrams = if is_spared(from, to) { 100 } else { 10 } * report;
+                let received =
+                    Received { datagrams, expected: 100 * report, probe: report, ..Received::default() };
+                PathCounts { peer: member(from), peer_worker: 0, sent: Sent::default(), received }
+            };
+            let paths = (0..cluster.nodes.len()).map(path).collect();
+            let report = PathReport { read_up_to: cluster.now, paths, ..PathReport::default() };
+            cluster.nodes[to].handle_path_report(cluster.now, &report);
+        }
         cluster.run(20);
     }
 }
@@ -42,4 +51,19 @@ fn a_node_that_joins_is_not_ready_until_its_workers_use_its_detours() {
     let detours = vec![(member(1).node, member(2))];
     cluster.nodes[3].handle_path_report(cluster.now, &PathReport { detours, ..PathReport::default() });
     assert_eq!(cluster.nodes[3].readiness(), Readiness::Ready);
+}
+
+/// A few paths always look sound, and would make witnesses and relays.
+#[test]
+fn a_large_network_that_is_congested_is_sent_no_pings_and_takes_no_detours() {
+    let mut cluster = Cluster::new(24, 2, 48);
+    storm_but_for(&mut cluster, |from, to| from % 6 == to % 6);
+    let last_suspects = |node| {
+        cluster.for_workers.iter().rev().find_map(|(it, action)| match action {
+            Action::Worker(Command::Ping(suspects)) if *it == node => Some(suspects.len()),
+            _ => None,
+        })
+    };
+    assert!(cluster.nodes.iter().all(|node| node.bad_paths().len() == 20 && node.detours().is_empty()));
+    assert_eq!((0..24).filter_map(last_suspects).sum::<usize>(), 0);
 }

@@ -56,7 +56,7 @@ pub struct Cluster {
     unread: Vec<(usize, usize, Vec<u8>)>,
     /// Nodes that neither run nor will.
     pub dead: Vec<usize>,
-    /// The entries, exits, detours and leave to park that each node has given its workers, in order.
+    /// The entries, exits, detours, suspects and leave to park that each node has given its workers, in order.
     pub for_workers: Vec<(usize, Action)>,
     /// Each list of cuts that a node has given its workers, in order.
     pub cuts: Vec<(usize, Vec<Cut>)>,
@@ -209,7 +209,13 @@ impl Cluster {
     fn carry_out(&mut self, node: usize, action: Action) {
         if matches!(
             action,
-            Action::Worker(Command::Adopt(..) | Command::Exits(_) | Command::Detour(_) | Command::ParkFor(_))
+            Action::Worker(
+                Command::Adopt(..)
+                    | Command::Exits(_)
+                    | Command::Detour(_)
+                    | Command::ParkFor(_)
+                    | Command::Ping(_)
+            )
         ) {
             self.for_workers.push((node, action.clone()));
         }

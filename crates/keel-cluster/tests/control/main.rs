@@ -14,6 +14,7 @@ mod partition;
 mod policy;
 mod readmission;
 mod slow_etcd;
+mod standing_aside;
 mod starved;
 mod stranded;
 mod two_runs;

@@ -1,4 +1,4 @@
-//! A worker that is slow keeps its node's shards, and one that has hung loses them.
+//! A worker that is slow keeps its node's shards unless most nodes do better, and one that has hung loses them.
 
 use keel_cluster::Readiness;
 use rand::prelude::*;
@@ -43,7 +43,7 @@ impl World {
 }
 
 #[test]
-fn slow_workers_are_reported_and_not_replaced() {
+fn slow_workers_are_reported_and_replaced_only_if_most_nodes_do_better() {
     check(|world| {
         let (before, nodes) = (world.etcd.contents.entries.clone(), world.random.random_range(1..=4));
         // A round takes longer than a hung worker is given, and sometimes each half takes longer than the hold.
@@ -51,11 +51,19 @@ fn slow_workers_are_reported_and_not_replaced() {
         world.set_slow(nodes, Some(takes));
         world.run_for(5 * SECOND)?;
         assert_eq!(world.nodes_called_slow(), nodes);
+        // Only from format 16 on do nodes say how well they do.
+        let formats = world.nodes[0].process.as_ref().expect("it has started").control.formats();
+        let is_outdone = nodes <= 2 && formats.newest.runtime >= 16;
+        let evicted =
+            |world: &World| Vec::from_iter(world.etcd.failovers.iter().map(|it| it.member.node.index()));
+        assert_eq!(!evicted(world).is_empty(), is_outdone, "with {nodes} slow, at {takes} ns");
         world.set_slow(nodes, None);
         world.faults.until = world.now + SECOND;
         world.run_for(11 * SECOND)?;
         assert_eq!(world.nodes_called_slow(), 0);
-        if before != world.etcd.contents.entries {
+        if !is_outdone && before != world.etcd.contents.entries
+            || evicted(world).iter().any(|&node| node >= nodes)
+        {
             return broken(Promise::Recovery, format!("a node was evicted with {nodes} slow, at {takes} ns"));
         }
         world.end_and_recover()

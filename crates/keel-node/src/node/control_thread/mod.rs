@@ -230,6 +230,12 @@ impl ControlThread {
         }
     }
 
+    /// One for each node that stands aside. It may be too slow to say so itself.
+    pub fn warnings(&self) -> Vec<String> {
+        let aside = self.control.standing_aside(crate::now());
+        aside.map(|(node, why)| why.warning(&self.control.members().name(node))).collect()
+    }
+
     pub fn finds_main_thread_hung(&self) -> bool {
         self.ends.main_thread.has_hung()
     }

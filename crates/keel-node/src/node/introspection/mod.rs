@@ -134,6 +134,7 @@ impl Introspection {
                 .warnings()
                 .into_iter()
                 .chain(self.fencing_faults.warnings())
+                .chain(self.inspect_control_thread(ControlThread::warnings).await?)
                 .chain(trial::pending(self.plan.get().policy()))
                 .chain(keel_wire::link_warnings(&node))
                 .collect(),

@@ -1,0 +1,244 @@
+//! Has a node *stand aside* when it is neither dead nor well: it keeps dropping its packets for want of time, or keeps losing touch.
+//!
+//! Its heartbeats still come, so its peers would keep it. Only the node can tell whose fault the loss is. It compares itself with
+//! them, and then has itself replaced as it would for a hung worker. So nobody stands aside unless most do better.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use keel_state::{NodeId, Time};
+use tracing::{info, warn};
+
+use super::Control;
+use crate::detector::Peer;
+use crate::heartbeat::{Fitness, Unfit};
+use crate::{Delivery, PathReport};
+
+/// A worker is judged by stretches of at least this length, and is failing once so many in a row have gone badly.
+const STRETCH: Duration = Duration::from_millis(400);
+const BAD_STRETCHES: u32 = 3;
+/// One has gone badly if the worker dropped this share of its packets while it was late. What it drops at other times is a peer's fault.
+const MUCH_DROPPED: f64 = 0.1;
+/// A worker has room unless it is late for this share of a stretch.
+const OFTEN_LATE: f64 = 0.25;
+/// A failing worker is slow if it gets through less than this share of what its peers' would. If not, it is flooded, and so would they be.
+const SLOW: f64 = 2.0 / 3.0;
+/// After a failover, a survivor's time goes to copies for a while.
+const BUSY_FOR: Duration = Duration::from_secs(5);
+/// A node flaps if it has lost touch with all its peers so often within this time. At half as many, it is no better than one that does.
+const LAPSES: usize = 4;
+const LAPSES_WITHIN: Duration = Duration::from_secs(10);
+/// It stays aside until it has been well for this long. That doubles if it has to stand aside again `SOON` after its return.
+const SHORTEST_ABSENCE: Duration = Duration::from_secs(2);
+const LONGEST_ABSENCE: Duration = Duration::from_secs(512);
+const SOON: Duration = Duration::from_secs(60);
+
+/// What a node finds of itself.
+#[derive(Default)]
+pub(super) struct SelfCheck {
+    workers: Vec<WorkerCheck>,
+    /// When a heartbeat last showed that its sender hears this node, and for how long this node has run since.
+    in_touch_at: Option<Time>,
+    out_of_touch_for: Duration,
+    looked_at: Time,
+    /// When each ended.
+    lapses: VecDeque<Time>,
+    busy_until: Time,
+    /// Why it should be out, and until when.
+    sentence: Option<(Unfit, Time)>,
+    absence: Duration,
+    returned_at: Option<Time>,
+    /// Whether it is out, and since when the others have seemed to need it all the same.
+    is_aside: bool,
+    needed_since: Option<Time>,
+}
+
+#[derive(Clone, Default)]
+struct WorkerCheck {
+    /// The last report's time and counts.
+    last: Option<(Time, Delivery)>,
+    present: Stretch,
+    finished: Stretch,
+    bad_in_a_row: u32,
+    with_room_in_a_row: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stretch {
+    length: Duration,
+    late: Duration,
+    busy: Duration,
+    handled: u64,
+    /// While it was late.
+    dropped: u64,
+}
+
+impl Stretch {
+    fn is_bad(&self) -> bool {
+        self.dropped as f64 > MUCH_DROPPED * (self.handled + self.dropped) as f64
+    }
+
+    fn has_room(&self) -> bool {
+        !self.is_bad() && self.late <= self.length.mul_f64(OFTEN_LATE)
+    }
+}
+
+/// In thousands a second.
+fn pace(packets: u64, time: Duration) -> f64 {
+    packets as f64 / time.as_secs_f64() / 1000.0
+}
+
+impl WorkerCheck {
+    /// A worker that keeps up reports at least once in a `grace`.
+    fn note(&mut self, now: Time, report: &PathReport, grace: Duration) {
+        let new = report.delivery;
+        let Some((then, old)) = self.last.replace((now, new)) else { return };
+        let (length, stretch) = (now.since(then), &mut self.present);
+        stretch.length += length;
+        stretch.busy += new.busy.saturating_sub(old.busy);
+        stretch.handled += new.handled.saturating_sub(old.handled);
+        if new.is_overloaded || length.max(now.since(report.read_up_to)) > grace {
+            stretch.late += length;
+            stretch.dropped += new.dropped.saturating_sub(old.dropped);
+        }
+        if stretch.length >= STRETCH {
+            self.finished = std::mem::take(stretch);
+            self.bad_in_a_row = if self.finished.is_bad() { self.bad_in_a_row.saturating_add(1) } else { 0 };
+            self.with_room_in_a_row =
+                if self.finished.has_room() { self.with_room_in_a_row.saturating_add(1) } else { 0 };
+        }
+    }
+}
+
+impl SelfCheck {
+    /// What it tells its peers.
+    pub fn fitness(&self) -> Fitness {
+        let stretches = || self.workers.iter().map(|worker| &worker.finished);
+        match self.sentence {
+            Some((why, _)) if self.is_aside => Fitness::Aside(why),
+            Some(_) => Fitness::Failing,
+            None if stretches().any(Stretch::is_bad) || self.lapses.len() >= LAPSES / 2 => Fitness::Failing,
+            // Or the last to get over a trouble that all have shared would stand aside.
+            None if self.workers.iter().any(|it| it.with_room_in_a_row < BAD_STRETCHES) => Fitness::Strained,
+            None => {
+                let (handled, busy) =
+                    (stretches().map(|it| it.handled).sum(), stretches().map(|it| it.busy).sum());
+                Fitness::Fit { pace: pace(handled, busy).ceil() as u16 }
+            }
+        }
+    }
+
+    /// Takes in that the node has got work by a failover.
+    pub fn note_failover(&mut self, now: Time) {
+        self.busy_until = now + BUSY_FOR;
+    }
+
+    fn prolong(&mut self, now: Time) {
+        self.sentence.iter_mut().for_each(|(_, until)| *until = now + self.absence);
+    }
+}
+
+impl Control {
+    pub(super) fn check_worker(&mut self, now: Time, report: &PathReport) {
+        let check = &mut self.self_check;
+        check.workers.resize_with(check.workers.len().max(report.worker + 1), WorkerCheck::default);
+        let worker = &mut check.workers[report.worker];
+        worker.note(now, report, 2 * self.settings.probe_interval());
+        // With no packets to drop, only this shows that it is still slow.
+        if !worker.finished.has_room() && matches!(check.sentence, Some((Unfit::Slow, _))) {
+            check.prolong(now);
+        }
+    }
+
+    /// Takes in that a peer hears this node. A stall is a lapse only if the peers would not have sat it out.
+    pub(super) fn note_touch(&mut self, now: Time) {
+        let (timers, check) = (self.detector.timers(), &mut self.self_check);
+        let was_cut_off =
+            std::mem::take(&mut check.out_of_touch_for) > self.settings.min_timeout + 2 * timers.heartbeat();
+        let gap = check.in_touch_at.replace(now).map(|at| now.since(at));
+        if gap.is_some_and(|gap| was_cut_off || gap > timers.timeout() + timers.heartbeat()) {
+            check.lapses.push_back(now);
+            check.prolong(now);
+        }
+    }
+
+    /// Whether the node is to be out of the routes and have no shard, although it works.
+    pub(super) fn stands_aside(&mut self, now: Time) -> bool {
+        let check = &mut self.self_check;
+        check.out_of_touch_for +=
+            now.since(std::mem::replace(&mut check.looked_at, now)).min(self.settings.stall());
+        while check.lapses.pop_front_if(|at| now.since(*at) > LAPSES_WITHIN).is_some() {}
+        if check.sentence.take_if(|(_, until)| now >= *until).is_some() {
+            info!("this node has been well for {:?}, and serves again", check.absence);
+            // One more lapse is enough, for as long as the earlier ones count.
+            check.lapses.drain(..check.lapses.len().saturating_sub(LAPSES - 1));
+            check.workers.iter_mut().for_each(|worker| worker.bad_in_a_row = 0);
+            (check.returned_at, check.is_aside) = (Some(now), false);
+        }
+        if check.sentence.is_none() {
+            let Some(why) = self.find_unfit(now) else { return false };
+            let check = &mut self.self_check;
+            let has_relapsed = check.returned_at.is_some_and(|at| now.since(at) < SOON);
+            check.absence =
+                if has_relapsed { LONGEST_ABSENCE.min(2 * check.absence) } else { SHORTEST_ABSENCE };
+            check.sentence = Some((why, now + check.absence));
+        }
+        // Of two that would go together, and may share a shard, the one with the lower number goes first.
+        let stays = |peer: &Peer| {
+            peer.view.ready
+                && !peer.view.unrouted
+                && (peer.view.fitness != Fitness::Failing || peer.member.node > self.me.node)
+        };
+        let is_needed = !self.can_be_spared_by(now, stays);
+        // While it hears nobody it is of no use, and after that it takes a moment to hear everybody.
+        let (patience, check) = (self.detector.turn() + self.timers().timeout(), &mut self.self_check);
+        let is_in_touch = check.out_of_touch_for <= self.settings.min_timeout;
+        check.needed_since = (is_needed && is_in_touch).then(|| check.needed_since.unwrap_or(now));
+        let is_aside =
+            !is_needed || check.is_aside && check.needed_since.is_none_or(|at| now.since(at) < patience);
+        if let (false, true, Some((why, _))) =
+            (std::mem::replace(&mut check.is_aside, is_aside), is_aside, check.sentence)
+        {
+            warn!("{}", why.warning(&self.members.name(self.me.node)));
+        }
+        is_aside
+    }
+
+    fn find_unfit(&self, now: Time) -> Option<Unfit> {
+        let check = &self.self_check;
+        let failing =
+            check.workers.iter().filter(|it| it.bad_in_a_row >= BAD_STRETCHES && now >= check.busy_until);
+        let own_pace = failing.map(|it| pace(it.finished.handled, it.finished.length)).min_by(f64::total_cmp);
+        let flaps = check.lapses.len() >= LAPSES;
+        if own_pace.is_none() && !flaps {
+            return None;
+        }
+        let pace_of = |peer: &Peer| match peer.view.fitness {
+            Fitness::Fit { pace } if self.is_heard(now, peer) => Some(pace),
+            _ => None,
+        };
+        let mut paces: Vec<_> = self.detector.peers().filter_map(pace_of).collect();
+        if 2 * paces.len() <= self.detector.peers().count() {
+            return None;
+        }
+        // A peer that has had no packet cannot tell.
+        paces.retain(|&pace| pace > 0);
+        paces.sort_unstable();
+        let is_slow = own_pace
+            .zip(paces.get(paces.len() / 2))
+            .is_some_and(|(own, &usual)| own < SLOW * f64::from(usual));
+        is_slow.then_some(Unfit::Slow).or(flaps.then_some(Unfit::Flapping))
+    }
+
+    /// The nodes that stand aside, as far as this one hears, and why.
+    pub fn standing_aside(&self, now: Time) -> impl Iterator<Item = (NodeId, Unfit)> {
+        // One that flaps is often silent.
+        let peers = self.detector.peers().filter(move |peer| now.since(peer.heard_at) < SHORTEST_ABSENCE);
+        let all = peers
+            .map(|peer| (peer.member.node, peer.view.fitness))
+            .chain([(self.me.node, self.self_check.fitness())]);
+        all.filter_map(
+            |(node, fitness)| if let Fitness::Aside(why) = fitness { Some((node, why)) } else { None },
+        )
+    }
+}
