@@ -1,7 +1,7 @@
 //! Blocks of memory for queues that must be able to grow by megabytes in the middle of a failover.
 //!
 //! The heap is on huge pages, and in a virtual machine the first write to one of those can stop a thread for 5 ms. Chunks
-//! come from a pool of the process's own instead. Some are touched in advance, and the rest fault in a small page at a time.
+//! come from a pool of the process's own instead. Another thread keeps some touched in advance, and any beyond those fault in a small page at a time.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::{Mutex, MutexGuard};
@@ -31,9 +31,10 @@ impl Chunk {
         Self(pool.pop())
     }
 
-    /// Adds at least `bytes` to the pool, and faults them in.
+    /// Has at least `bytes` free in the pool, and faults in whatever it adds for that.
     pub fn prepare(bytes: usize) {
-        let mut chunks = Flat::zeroed(bytes.div_ceil(CHUNK_BYTES));
+        let lacking @ 1.. = bytes.div_ceil(CHUNK_BYTES).saturating_sub(pool().len()) else { return };
+        let mut chunks = Flat::zeroed(lacking.max(GROWTH));
         chunks.touch();
         pool().extend(leak(chunks));
     }

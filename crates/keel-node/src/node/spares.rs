@@ -20,9 +20,10 @@ use crate::process::spawn;
 
 /// Between two looks at the free memory, while a resize waits for some.
 const WAIT_FOR_MEMORY: Duration = Duration::from_secs(1);
-/// One failure affects half of a node's shards at most, once there are four nodes, and an ordinary failover takes their logs
-/// to a sixteenth of the bound or a little more. So half of that is touched in advance for every shard.
+/// This part of every shard's bound on its retained log is kept touched in advance. That lasts for some tenths of a second after a failure.
 const TOUCHED_LOG_DIVISOR: usize = 32;
+/// What has been taken of it is replaced this often.
+const TOUCH_LOG_EVERY: Duration = Duration::from_millis(50);
 
 /// A [`Store`] of any function.
 trait Table: Any + Send {
@@ -136,7 +137,15 @@ impl Spares {
         let spares = Self { kind, shelf: Arc::new(Mutex::new(shelf)), has_memory: Arc::default(), news };
         // The workers' CPUs have nothing else to do yet.
         let tables = spares.add_side_by_side(size, wanted, config.node.workers);
-        Chunk::prepare(tables * memory.retained_log / TOUCHED_LOG_DIVISOR);
+        let touched_log = tables * memory.retained_log / TOUCHED_LOG_DIVISOR;
+        Chunk::prepare(touched_log);
+        // Making a table takes the keeper far longer than that lasts.
+        spawn("log-memory", move || {
+            loop {
+                std::thread::sleep(TOUCH_LOG_EVERY);
+                Chunk::prepare(touched_log);
+            }
+        })?;
         let keeper = spares.clone();
         spawn("spares", move || keeper.keep(&inbox, tables, wanted))?;
         Ok(spares)
