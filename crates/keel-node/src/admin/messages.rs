@@ -60,6 +60,8 @@ pub enum Request {
     },
     /// The known faults whose time the node's shards have given back to their flows.
     Credits,
+    /// Which shards the node knows to have no flow with a node, a router or etcd.
+    Searched,
 }
 
 /// The answer to the [`Request`] of the same name.
@@ -85,6 +87,17 @@ pub enum Response {
     /// `None` if the node does not use that format, does not own the shard, or has no word from its backups.
     Convert(Option<Converted>),
     Credits(Vec<super::CreditSeen>),
+    /// `None` while it has shards of its own to search.
+    Searched(Option<SearchedShards>),
+}
+
+/// Shards that have no flow with any of the infrastructure's addresses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchedShards {
+    /// A hash of the addresses that the node knows.
+    pub addresses: u64,
+    /// Those that it owns, or all if it knows that of all.
+    pub shards: Vec<ShardId>,
 }
 
 /// A stretch of a shard's table in which no record of an earlier format was left.
@@ -460,9 +473,11 @@ mod tests {
                 keel_samples::message::<Response>("Response"),
             ]
             .concat();
-            // A node of format 15 leaves that request unanswered.
+            // A node of format 15 leaves those requests unanswered.
             all.split_inclusive('\n')
-                .filter(|line| format.runtime >= 16 || !line.contains(".Credits="))
+                .filter(|line| {
+                    format.runtime >= 16 || !line.contains(".Credits=") && !line.contains(".Searched=")
+                })
                 .collect()
         });
     }

@@ -25,7 +25,7 @@ pub(crate) use self::detail::{Detail, FEW};
 pub use self::incidents::{Incident, Outcome, Shards, Sighting, Steps, Witness};
 pub use self::messages::{
     Absence, Converted, EtcdRole, Evidence, FileStanding, FlowPage, NodeMemory, NodeStatus, NodeView,
-    Recollection, Request, Response, ShardCopy, ShardFill,
+    Recollection, Request, Response, SearchedShards, ShardCopy, ShardFill,
 };
 pub(crate) use self::messages::{Role, has_ended};
 pub(crate) use self::outlook::{Copies, Outlook};

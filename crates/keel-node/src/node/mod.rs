@@ -195,6 +195,7 @@ async fn serve(mut config: Config, function: Parts) -> Result<()> {
         etcd_members: EtcdMembers::default(),
         fencing_faults: FencingFaults::default(),
         spares: spares.clone(),
+        searched: Default::default(),
         kernel_drops,
         extension: extension.clone(),
     };

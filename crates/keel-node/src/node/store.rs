@@ -30,12 +30,12 @@ struct Known {
 }
 
 impl Known {
-    fn new(me: &Registration, introspection: &Introspection, strangers: Strangers) -> Self {
+    fn new(config: &Config, me: &Registration, introspection: &Introspection, strangers: Strangers) -> Self {
         let mut known = Self {
             me: me.member,
             members: Members::default(),
             strangers,
-            infrastructure: Guard::start(introspection),
+            infrastructure: Guard::start(introspection, config.credentials()),
         };
         known.learn(std::slice::from_ref(me));
         known
@@ -61,7 +61,7 @@ pub(super) fn follow(
     let (store, me, Introspection { handle, etcd_damage, etcd_members, .. }) =
         (etcd.clone(), me.clone(), introspection.clone());
     let Handle { plan, workers, control_thread, .. } = handle;
-    let known = Arc::new(Mutex::new(Known::new(&me, introspection, strangers)));
+    let known = Arc::new(Mutex::new(Known::new(config, &me, introspection, strangers)));
     let config = config.clone();
     tokio::spawn(super::trial::watch(config.clone(), etcd.clone(), introspection.clone()));
     tokio::spawn(super::rejudge::finish(config.clone(), etcd.clone(), introspection.clone()));

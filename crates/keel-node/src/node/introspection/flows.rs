@@ -9,7 +9,7 @@ use crate::admin::FlowPage;
 use crate::function::Plan;
 use crate::node::handle::Handle;
 
-/// Records that a worker copies out in one go: about a tenth of a millisecond's work.
+/// Records that a worker copies out in one go: about half a millisecond's work.
 const PAGE: usize = 4096;
 
 impl Introspection {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use keel_etcd::{ClusterSpec, Etcd};
 use keel_state::{Formats, ShardId};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::audit_log::AuditLog;
@@ -24,7 +25,9 @@ use super::kernel_drops::KernelDrops;
 use super::own_file::OwnFile;
 use super::spares::Spares;
 use super::worker::WorkerView;
-use crate::admin::{Caller, NodeStatus, NodeView, Recollection, Request, Responder, Response};
+use crate::admin::{
+    Caller, NodeStatus, NodeView, Recollection, Request, Responder, Response, SearchedShards,
+};
 use crate::commands::trial;
 use crate::config::policy;
 use crate::formats_in_use::FormatsInUse;
@@ -47,6 +50,7 @@ pub(super) struct Introspection {
     pub etcd_members: EtcdMembers,
     pub fencing_faults: FencingFaults,
     pub spares: Spares,
+    pub searched: watch::Sender<Option<SearchedShards>>,
     pub kernel_drops: KernelDrops,
     pub extension: Arc<dyn Extension>,
 }
@@ -80,6 +84,7 @@ impl Responder for Introspection {
             }
             Request::Policy => Response::Policy(policy::text(self.plan.get().policy())),
             Request::History => Response::History(self.inspect_control_thread(ControlThread::history).await?),
+            Request::Searched => Response::Searched(self.searched.borrow().clone()),
             Request::Credits => Response::Credits(self.credits().await?),
             Request::Verify(shards) => Response::Verify(self.verify(shards).await?),
             Request::Findings => Response::Findings(self.findings().await?),
