@@ -1,6 +1,6 @@
 # What is left round a surge
 
-**Open.** The simplest change of the mechanism was tried for two expected failures, on the clock of `floods`. Each mended its own and broke five other tests, so neither was kept.
+**Fixed**, by a rewrite. Before that, the simplest change of the mechanism was tried for two expected failures, on the clock of `floods`. Each mended its own and broke five other tests, so neither was kept.
 
 | Bug | Attempt | What it broke |
 |---|---|---|
@@ -16,3 +16,6 @@
 | Carried, % of its best | 94 | 96 | 91 | 78 |
 
 So while it refuses, the worker is full with those who try again. To favour first tries would only refuse others, and nothing was tried for this one.
+
+## Fix
+All three fell with [the new control of overload](../0260-overload-by-one-signal.md), and their tests no longer expect a failure.

@@ -42,7 +42,7 @@ pub enum Event {
     DropNoOwner,
     /// The packet went from node to node without finding its owner.
     DropTooManyHops,
-    /// The packet was handed to a worker that is overloaded, or waited too long in that worker's queue (rule 10).
+    /// The packet came to a worker that is overloaded, or was handed off and waited too long in a worker's queue (rule 10).
     DropShed,
     /// The packet belongs to no live flow, and a worker that it would load is overloaded.
     DropOverloaded,

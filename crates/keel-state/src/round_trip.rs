@@ -9,6 +9,8 @@ use crate::Settings;
 
 /// A round trip up to this long changes nothing.
 pub(crate) const SHORT: Duration = Duration::from_micros(500);
+/// The estimate within a rack goes no lower, so that it soon follows a backup that has become busy.
+const SHORTEST: Duration = Duration::from_micros(10);
 /// How many full batches may be on their way to one node, where the round trip is short. It keeps a burst within the receiver's socket buffer.
 pub(crate) const WINDOW: u64 = 32;
 /// The window stops growing at this many batches, which a backup can keep and report after a gap.
@@ -21,34 +23,44 @@ const LONGEST: Duration = Duration::from_millis(50);
 ///
 /// Each sample moves it by an eighth, however far off the sample is. So a stall, or one slow backup, hardly moves it.
 #[derive(Clone, Copy)]
-pub(crate) struct RoundTrip(Duration);
+pub(crate) struct RoundTrip {
+    /// It is at least [`SHORT`].
+    long: Duration,
+    /// It is at most that.
+    short: Duration,
+}
 
 impl Default for RoundTrip {
     fn default() -> Self {
-        Self(SHORT)
+        Self { long: SHORT, short: SHORT }
     }
 }
 
 impl RoundTrip {
     #[inline]
     pub fn add_sample(&mut self, sample: Duration) {
-        if sample > self.0 {
-            self.0 = (self.0 * 9 / 8).min(LONGEST);
-        } else if self.0 > SHORT {
-            self.0 = (self.0 * 8 / 9).max(SHORT);
-        }
+        let follow = |estimate: Duration, least, most| {
+            let nanos = estimate.subsec_nanos();
+            Duration::new(0, if sample > estimate { nanos * 9 / 8 } else { nanos * 8 / 9 }).clamp(least, most)
+        };
+        *self = Self { long: follow(self.long, SHORT, LONGEST), short: follow(self.short, SHORTEST, SHORT) };
+    }
+
+    #[inline]
+    pub fn usual(self) -> Duration {
+        self.short + self.excess()
     }
 
     /// By how much it is longer than within a rack.
     #[inline]
     pub fn excess(self) -> Duration {
-        self.0 - SHORT
+        self.long - SHORT
     }
 
     /// How many batches may be on their way to one node.
     #[inline]
     pub fn window(self) -> u64 {
-        (WINDOW * u64::from(self.0.subsec_nanos()) / SHORT.as_nanos() as u64).min(LARGEST_WINDOW)
+        (WINDOW * u64::from(self.long.subsec_nanos()) / SHORT.as_nanos() as u64).min(LARGEST_WINDOW)
     }
 
     /// How long to wait for an acknowledgement before asking again.
@@ -75,5 +87,6 @@ mod tests {
         assert!((100..160).contains(&after(&[2000, 150_000, 1900, 2100, 50]).window()));
         assert_eq!(after(&[150_000, 100, 100]).window(), WINDOW);
         assert_eq!(after(&[150_000]).window(), LARGEST_WINDOW);
+        assert!((25..45).contains(&after(&[30, 40, 150_000, 30, 40]).usual().as_micros()));
     }
 }

@@ -1,11 +1,12 @@
 //! How many new flows an overloaded worker lets in.
 //!
 //! Most of what a flow costs comes seconds after it is let in. A worker that took all it had time for just then would soon have far
-//! more than it can carry. So it goes by a rate, which is never far from that of the last second, or from the one that it
-//! carried before the overload.
+//! more than it can carry. So it goes by the *usual rate*. That is the rate of the last second, or as many new flows as used to come with
+//! so many packets of live ones, whichever is more. A failed node's traffic has that same mix, so to inherit it is no surge.
 
 use std::time::Duration;
 
+use super::refused::Refused;
 use crate::Side;
 
 /// For so many packets of any kind, one new flow from each side is let through whatever the rate. Refusing cannot end an overload
@@ -14,35 +15,42 @@ use crate::Side;
 const PACKETS_FOR_FLOW: usize = 128;
 /// The most flows that can be saved up in that way.
 const MOST_SAVED: usize = 16;
-/// The usual rate is an average over about so many seconds.
-const AVERAGED_S: f64 = 1.0;
-/// The calm rate is one over so many, outside overloads. They are enough that the start of a surge counts for little.
-const CALM_AVERAGED_S: f64 = 10.0;
+/// The mix is that of about so many seconds. They are enough that the start of a surge counts for little.
+const MIX_AVERAGED_S: f64 = 10.0;
 /// Outside an overload, flows that come faster than this multiple of the usual rate use up what is saved. So a surge finds none.
 const CALM_RATIO: f64 = 1.25;
-/// What the rate allows can be saved up for so many seconds, since new flows come in bursts.
+/// So many seconds of the usual rate can be saved up, since new flows come in bursts. The packets' rate is an average over as many.
 const SAVED_S: f64 = 0.05;
+/// The part of that which is kept for first tries.
+const RESERVED: f64 = 0.5;
 /// A usual rate below so many flows a second counts as this, or it could not grow from nothing.
 const LEAST_RATE: f64 = 1000.0;
 
 #[derive(Default)]
 pub(super) struct Allowance {
     packets: usize,
+    /// How many of those came before this round, or were new flows.
+    paced: usize,
+    /// The packets of live flows: in a second just now, and in the time that the mix is taken over.
+    packet_rate: f64,
+    mix_packets: f64,
     /// Each side has its own, so that a flood from one cannot use up the other's.
     sides: [Account; 2],
+    refused: Refused,
 }
 
 #[derive(Default)]
 struct Account {
     /// How many of the packets have paid for flows, or have lapsed.
     spent: usize,
-    /// The flows that have been let in: in this round, and in a second of late.
+    /// The flows that have been let in: in this round, in a second of late, and in the time that the mix is taken over.
     admitted: usize,
-    usual_rate: f64,
-    /// What it can return to at once, when the overload was none of the new flows' doing.
-    calm_rate: f64,
-    /// The flows that the rate allows now.
+    rate: f64,
+    mix_flows: f64,
+    /// The flows that the rate allows now, or if it is negative, those that came beyond it.
     credit: f64,
+    /// The part of that which only first tries may use.
+    reserve: f64,
 }
 
 impl Allowance {
@@ -55,16 +63,24 @@ impl Allowance {
     #[inline]
     pub fn pace(&mut self, elapsed: Duration, ratio: Option<f64>) {
         let seconds = elapsed.as_secs_f64().min(SAVED_S);
-        for Account { admitted, usual_rate, calm_rate, credit, .. } in &mut self.sides {
+        let packets = self.packets.saturating_sub(self.paced) as f64;
+        self.paced = self.paced.max(self.packets);
+        self.packet_rate += (packets - self.packet_rate * seconds) * SAVED_S.recip();
+        let kept = 1.0 - seconds * MIX_AVERAGED_S.recip();
+        self.mix_packets = self.mix_packets * kept + packets;
+        let growth = self.packet_rate / self.mix_packets.max(1.0);
+        for Account { admitted, rate, mix_flows, credit, reserve, .. } in &mut self.sides {
             let admitted = std::mem::take(admitted) as f64;
-            *usual_rate += (admitted - *usual_rate * seconds) / AVERAGED_S;
+            *rate += admitted - *rate * seconds;
+            *mix_flows = *mix_flows * kept + admitted;
+            let usual = rate.max(*mix_flows * growth).max(LEAST_RATE);
             if ratio.is_none() {
-                *calm_rate += (admitted - *calm_rate * seconds) / CALM_AVERAGED_S;
-                *credit = (*credit - admitted).max(0.0);
+                *credit = (*credit - admitted).max(-usual * SAVED_S);
             }
-            let rate = ratio.unwrap_or(CALM_RATIO) * usual_rate.max(*calm_rate).max(LEAST_RATE);
-            *credit = (*credit + rate * seconds).min(rate * SAVED_S);
+            *credit = (*credit + ratio.unwrap_or(CALM_RATIO) * usual * seconds).min(usual * SAVED_S);
+            *reserve = usual * SAVED_S * RESERVED;
         }
+        self.refused.age(elapsed);
     }
 
     #[inline]
@@ -76,17 +92,25 @@ impl Allowance {
     #[inline]
     pub fn note_admitted(&mut self, side: Side, flows: usize) {
         self.sides[side as usize].admitted += flows;
+        self.paced += flows;
     }
 
     /// If it `is_strict`, only packets can pay for the flow.
-    pub fn admits(&mut self, side: Side, is_strict: bool) -> bool {
-        let Account { spent, admitted, credit, .. } = &mut self.sides[side as usize];
+    pub fn admits(&mut self, side: Side, flow: u64, is_strict: bool) -> bool {
+        self.paced += 1;
+        let Account { spent, admitted, credit, reserve, .. } = &mut self.sides[side as usize];
         *spent = self.packets.saturating_sub(MOST_SAVED * PACKETS_FOR_FLOW).max(*spent);
         let is_paid_for = self.packets - *spent >= PACKETS_FOR_FLOW;
-        let admits = is_paid_for || !is_strict && *credit >= 1.0;
+        *spent += usize::from(is_paid_for) * PACKETS_FOR_FLOW;
+        // The flows that a surge opened before it was noticed are paid for first.
+        let is_in_debt = *credit < 0.0;
+        let has_credit = || *credit >= 1.0 && (*credit >= *reserve + 1.0 || !self.refused.contains(flow));
+        let admits = is_paid_for && !is_in_debt || !is_strict && has_credit();
         if admits {
-            *spent += usize::from(is_paid_for) * PACKETS_FOR_FLOW;
-            (*admitted, *credit) = (*admitted + 1, (*credit - 1.0).max(-1.0));
+            (*admitted, *credit) = (*admitted + 1, (*credit - 1.0).max(0.0));
+        } else {
+            *credit += f64::from(is_paid_for);
+            self.refused.insert(flow);
         }
         admits
     }

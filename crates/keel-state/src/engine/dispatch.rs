@@ -183,7 +183,7 @@ impl<F: BurstFunction> Engine<F> {
             guess.filter(is_right).or_else(|| store.find(class.index, class.key, store.hash(class.key)));
         if found.is_none()
             && let Some(side) = self.function.origin_of_new_flow(&class.parsed)
-            && !self.refusal.admits(side, now < *refuses_until)
+            && !self.refusal.admits(&self.function, side, packet.bytes, now < *refuses_until)
         {
             self.function.note_refused(side, packet.bytes);
             return self.events.count(Event::DropOverloaded);

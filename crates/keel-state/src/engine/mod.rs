@@ -15,6 +15,7 @@ mod packet_counts;
 mod packets;
 mod post;
 mod refusal;
+mod refused;
 mod rehearsal;
 mod resizing;
 mod roles;
@@ -315,7 +316,13 @@ impl<F: BurstFunction> Engine<F> {
         &self.settings
     }
 
-    /// By how much the usual round trip to this worker's backups is longer than it is within a rack.
+    /// How long this worker's backups usually take to acknowledge.
+    #[inline]
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.usual()
+    }
+
+    /// By how much that is longer than it is within a rack.
     #[inline]
     pub fn excess_round_trip(&self) -> Duration {
         self.round_trip.excess()

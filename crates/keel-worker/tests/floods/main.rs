@@ -554,10 +554,9 @@ fn a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_takes_9_ms(
     assert_eq!(after, before, "it is still cut");
 }
 
-/// Its rounds would settle at 32 ms, and only one in a row is short enough to be spared.
+/// Its rounds would settle at 32 ms.
 #[test]
-#[should_panic = "it is still cut"]
-fn open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_takes_12_ms() {
+fn a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_takes_12_ms() {
     let (mut worker, mut queue) = owner(Way::Sibling);
     let [_, before, after] = [(1000, 1000), (3000, 4000), (1000, 4000)].map(|(lasts, nanos)| {
         queue.offer(lasts * MS, Duration::from_nanos(nanos));

@@ -213,17 +213,15 @@ fn the_start_of_a_surge_costs_live_flows_little() {
     check_start_of_surge(200);
 }
 
-/// For 20 ms the worker has time for all of them, and in that time it lets in more than it can then carry.
+/// For 20 ms the worker has time for all of them, and what it lets in then is nearly more than it can carry.
 #[test]
-#[should_panic = "live flows suffer"]
-fn open_bug_the_start_of_an_eightfold_surge_costs_live_flows_little() {
+fn the_start_of_an_eightfold_surge_costs_live_flows_little() {
     check_start_of_surge(560);
 }
 
 /// The first tries are again what it carried before, but each refusal brings another try, which keeps the worker full.
 #[test]
-#[should_panic = "it still refuses"]
-fn open_bug_no_flow_is_refused_in_the_third_second_after_a_surge() {
+fn no_flow_is_refused_in_the_third_second_after_a_surge() {
     let mut clients = Clients::new(LONG);
     clients.run(4, 70);
     clients.run(6, 200);

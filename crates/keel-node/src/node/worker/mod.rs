@@ -43,9 +43,10 @@ use crate::wire::{Egress, Ingress, NextHop, Port};
 
 /// A worker with a CPU of its own polls for this long before it sleeps. Being woken costs both ends about as much.
 const POLL: Duration = Duration::from_micros(100);
-/// By default such a worker also begins rounds no more often than this. Each round sends a train to each peer, and a busy peer
-/// that had to read ten short trains in place of one would fall further behind.
-const SHORTEST_ROUND: Duration = Duration::from_micros(50);
+/// By default such a worker also gathers input for a quarter of the round trip to its backups, up to this long. Each round sends a
+/// train to each peer, and a busy peer that had to read ten short trains in place of one would fall further behind. Its rounds are
+/// then long, and so is the round trip. Among equals that is about two rounds, so nobody waits.
+const LONGEST_WAIT: Duration = Duration::from_micros(50);
 /// Commands that one round takes from the mailbox, so that a stream of questions cannot starve the sockets.
 const COMMANDS_IN_ROUND: usize = 256;
 
@@ -175,7 +176,8 @@ impl<S: Service> Worker<S> {
             }
             if was_busy {
                 keel_stages::end_round(|| self.inspect(|worker| worker.counters()).into_iter());
-                let usual = if pinned { gathering.max(SHORTEST_ROUND) } else { gathering };
+                let for_peers = (self.core.engine.round_trip() / 4).min(LONGEST_WAIT);
+                let usual = if pinned { gathering.max(for_peers) } else { gathering };
                 let shortest_round = self.shortest_round.unwrap_or(usual);
                 while let Some(left) = shortest_round.checked_sub(crate::now().since(began)) {
                     if pinned { std::hint::spin_loop() } else { std::thread::sleep(left) }

@@ -1,0 +1,38 @@
+# 0260: Overload control by one signal
+
+## Problem
+Overload control had grown a rule for each failed test. It had 55 constants, 21 of them in the poll loop, and made seconds out of milliseconds:
+
+- The allowance was 1.25 times the former *rate* of new flows. A survivor of four inherits 1.33 times, and a restarted node's rate begins at zero. Both were taken for surges, and 27 to 54% of new flows were refused for two seconds after a fault.
+- A worker that was behind with its peers read its routers only every 20 ms, so [its whole deficit fell on the flows that entered there](0207-what-a-takeover-waits-behind.md).
+- On 48 machines, with round trips of 2 to 5 ms, workers refused 29% of new flows while they were 18% idle: their rounds were long by choice.
+
+## The design
+`Overload::on_round(sample) -> Admission` is stated once, at the top of `keel-worker/src/overload.rs`. The round only measures, and obeys.
+
+| Was | Is |
+|---|---|
+| Peers first, and the wire every 20 ms | Each queue once in a round, and then the oldest input first |
+| The wire sheds what is 4 ms late, and hand-offs by four further rules | Every queue sheds the same part, which follows the fill |
+| Hand-offs are counted, and their cost predicted (`affordable`, `cut_steep_flood`, `shares_may_suffice`) | A read is worked off in steps of 512. Once it has taken too long, the rest is capped |
+| The usual rate is that of the last 1 or 10 s | It is also the usual *mix*: new flows for each packet of a live one |
+| A rest of a quarter of a round counts as spare time, and less as none | The share of time between rounds bounds the delay that is gone by |
+
+The 31 tests of `keel-worker/tests/floods` were the acceptance test, with their traffic and limits unchanged. Their three expected failures pass now.
+
+## What was tried, on the clock of those tests
+| Attempt | Result |
+|---|---|
+| A delay threshold alone, to delete `Growth` | Given up on paper. One test needs a heavy subscriber let go at a load of 0.91, in rounds of 23 ms. Another needs waits under 20 ms at 1.02. Only the slope tells them apart |
+| `Growth` with no least spread or margin | Rounds that were all alike fitted any line, and trains of 1 ms biased the slope. Others waited 45 to 89 ms |
+| The ratio falls with the ring's fill, and not with the delay before that | Surges of long flows lost 0.3 and 2.5% of packets, against limits of 0.01 and 1% |
+| The mix is frozen during an overload | A surge's first 800 ms, before any cost shows, left it 1.6 times too high. Admission swung between 33,000 and 4,000 flows a second, and 1.4% was lost. Averaged throughout: 0.9% |
+| An aim that doubles every 4 s, in place of a trial | It passed, but a worker whose usual rounds take 1 ms would have refused for 6 s |
+
+The eightfold surge may lose 0.1%. It lost 0.28% once any growing backlog started the pacing. Shedding from seven eighths of the ring and not three quarters, and making the flows that slipped in a debt, together brought that to 0.05%.
+
+**Refusals in the third second** are inherent while all tries are treated alike: those who try again offer 358, 238 and 143% of the capacity in three seconds. First tries now come first, by a bitmap of refused flows.
+As many flows open either way (117,900 against 117,725), but 107,406 of them at the first try and not 44,286. The price is that a flow which was refused once seldom gets in while the surge lasts.
+
+## Limits
+A surge of flows that are silent for their first 800 ms still swings, and costs live flows 0.8% of their packets. No signal of delay can see such flows coming.
