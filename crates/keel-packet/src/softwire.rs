@@ -25,6 +25,12 @@ pub fn header_len(packet: &[u8]) -> Result<usize, Refusal> {
 }
 
 /// Linux adds a destination option unless it is told not to.
+/// Whether a packet has just IPv6's header before an IPv4 packet. Nothing else is checked.
+#[inline(always)]
+pub fn has_no_extensions(packet: &[u8]) -> bool {
+    ipv6::Header::peek(packet).is_some_and(|(outer, _)| outer.next == IPV4)
+}
+
 #[inline(never)]
 fn after_extensions(packet: &[u8]) -> Result<&[u8], Refusal> {
     match Chain::parse_quoted(packet)? {

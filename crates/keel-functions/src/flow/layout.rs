@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use keel_packet::Endpoint;
 use keel_packet::nat64::Prefix;
 use keel_state::{Key, RecordKey, ShardTime};
+use wide::{bytemuck::cast, u64x4};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, transmute};
 
 use crate::tcp::Connection;
@@ -67,6 +68,9 @@ pub trait Layout:
 
     /// Its whole key in one index, given what the first line puts into that.
     fn key(&self, index: usize, of_line: Key) -> Self::Key;
+
+    /// Whether that would be `key`.
+    fn has_key(&self, index: usize, of_line: Key, key: &Self::Key) -> bool;
 
     /// The reverse: a record that is all zeros in its first line, and that line's key.
     fn from_key(key: Self::Key) -> (Self, Key);
@@ -235,6 +239,11 @@ impl Layout for Narrow {
     }
 
     #[inline(always)]
+    fn has_key(&self, _: usize, of_line: Key, key: &Key) -> bool {
+        of_line == *key
+    }
+
+    #[inline(always)]
     fn from_key(key: Key) -> (Self, Key) {
         (Self::new_zeroed(), key)
     }
@@ -246,6 +255,11 @@ impl Layout for Narrow {
 }
 
 impl Wide {
+    #[inline(always)]
+    fn key_bits(&self, index: usize) -> &'static [u128; 2] {
+        &KEY_BITS[usize::from(self.tail.family) % KEY_BITS.len()][index % 2]
+    }
+
     #[inline(always)]
     fn ipv6_address(&self, place: Place) -> Option<Ipv6Addr> {
         let first = if matches!(place, Place::Remote) { self.tail.remote } else { self.tail.inside };
@@ -340,9 +354,14 @@ impl Layout for Wide {
 
     #[inline(always)]
     fn key(&self, index: usize, of_line: Key) -> [Key; 3] {
-        let (tail, bits): ([u128; 2], _) =
-            (transmute!(self.tail), &KEY_BITS[usize::from(self.tail.family) % KEY_BITS.len()][index % 2]);
+        let (tail, bits): ([u128; 2], _) = (transmute!(self.tail), self.key_bits(index));
         [of_line, Key(tail[0] & bits[0]), Key(tail[1] & bits[1])]
+    }
+
+    #[inline(always)]
+    fn has_key(&self, index: usize, of_line: Key, &[first, Key(second), Key(third)]: &[Key; 3]) -> bool {
+        let (ours, theirs): (u64x4, u64x4) = (self.rest().into(), cast([second, third]));
+        of_line == first && ours & cast::<_, u64x4>(*self.key_bits(index)) ^ theirs == u64x4::ZERO
     }
 
     #[inline(always)]

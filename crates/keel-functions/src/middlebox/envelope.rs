@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::{Middlebox, Parsed, Path};
 use crate::plan::Envelope;
-use crate::{DropReason, Flow, Layout, Note, Realm, State, mapping};
+use crate::{DropReason, Layout, Note, Realm, State, mapping};
 
 impl Envelope {
     /// The headers of an ordinary `packet` that begins with it.
@@ -95,16 +95,6 @@ impl<L: Layout> Middlebox<L> {
         Some(len + kind.headers_len::<L::End>(&packet[len..]))
     }
 
-    /// The envelope that a packet of `flow` from `side` comes in, if any. `None` if that is not sound.
-    #[inline(always)]
-    pub(super) fn envelope_of(&self, side: Side, flow: &Flow<L>, packet: &[u8]) -> Option<Option<Envelope>> {
-        if side == Side::Inside && flow.realm().is_some() {
-            self.plan.envelope(packet).ok().map(Some)
-        } else {
-            Some(None)
-        }
-    }
-
     /// The other paths.
     #[inline(never)]
     pub(super) fn process_enveloped(
@@ -115,11 +105,15 @@ impl<L: Layout> Middlebox<L> {
         packet: &mut [u8],
     ) -> Result<Fate, DropReason> {
         match (self.plan.envelope(packet), parsed.path) {
-            (Ok(envelope), Path::Ordinary(kind)) => {
-                let headers = envelope.headers::<L>(kind, packet);
-                self.forward(state, Side::Inside, &headers, found, &mut packet[envelope.len..])?;
-                self.number(state, &mut packet[envelope.len..]);
-                Ok(Fate::Leaves(self.take_off(envelope, packet)))
+            (Ok(envelope @ Envelope { realm, len }), Path::Ordinary(kind)) => {
+                if found.is_some()
+                    || !self.forward_if_first::<true>(state, kind, Some(realm), &mut packet[len..])?
+                {
+                    let headers = envelope.headers::<L>(kind, packet);
+                    self.forward(state, Side::Inside, &headers, found, &mut packet[len..])?;
+                }
+                self.number(state, &mut packet[len..]);
+                Ok(Fate::Leaves(self.take_off(len, packet)))
             }
             (Ok(Envelope { realm, len }), _) => {
                 let (outer, inner) = packet.split_at_mut(len);
@@ -141,12 +135,12 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
-    /// Has a packet that has passed leave without its envelope, and returns the side.
+    /// Has a packet that has passed leave without its envelope of `len` bytes, and returns the side.
     #[inline(always)]
-    pub(super) fn take_off(&self, envelope: Envelope, packet: &mut [u8]) -> Side {
-        let (outer, inner) = packet.split_at_mut(envelope.len);
+    pub(super) fn take_off(&self, len: usize, packet: &mut [u8]) -> Side {
+        let (outer, inner) = packet.split_at_mut(len);
         softwire::carry_traffic_class(outer, inner);
-        self.splice.set(Some(Splice::new(envelope.len as u16, [])));
+        self.splice.set(Some(Splice::new(len as u16, [])));
         Side::Outside
     }
 

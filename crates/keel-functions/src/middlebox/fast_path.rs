@@ -4,7 +4,7 @@
 //! a segment out of order and a flow that the outside opened change it where it lies.
 
 use keel_packet::tcp::{Kind, Segment};
-use keel_packet::{Headers, Ordinary, Protocol, Rewrite, Transport, ipv4, ipv6};
+use keel_packet::{Endpoint, Headers, Ordinary, Protocol, Rewrite, Transport, ipv4, ipv6};
 use keel_state::{Added, InPlace, KINDS, Plain, ShardTime, Side};
 
 use super::{Middlebox, nat64};
@@ -33,19 +33,37 @@ impl<L: Layout> Middlebox<L> {
             return None;
         }
         let timeouts = self.plan.timeouts_of(flow);
-        let added = if flow.is_ipv4() {
-            self.forward_plain((kind, side), flow.as_ipv4(), timeouts, now, packet)?
-        } else {
-            let envelope = self.envelope_of(side, flow, packet)?;
-            let contents = &mut packet[envelope.map_or(0, |it| it.len)..];
-            let added = self.forward_plain((kind, side), flow, timeouts, now, contents)?;
-            envelope.map(|it| self.take_off(it, packet));
-            added
+        let is_ipv6 = L::End::reads_as_ipv6(packet);
+        // The last two arms do the same. In each the compiler knows the families, and leaves out all that is for others.
+        let added = match flow.realm() {
+            _ if flow.is_ipv4() => self.forward_plain((kind, side), flow.as_ipv4(), timeouts, now, packet)?,
+            Some(realm) if side == Side::Outside => {
+                if !self.fits_envelope(realm, ipv4::stated_len(packet) as u32) {
+                    return None;
+                }
+                let added = self.forward_plain((kind, side), flow.as_ipv4(), timeouts, now, packet)?;
+                self.splice.set(Some(self.plan.envelope_for(realm, packet)));
+                added
+            }
+            Some(_) => {
+                let len = self.plan.envelope_len(packet)?;
+                let added =
+                    self.forward_plain((kind, side), flow.as_ipv4(), timeouts, now, &mut packet[len..])?;
+                self.take_off(len, packet);
+                added
+            }
+            None if flow.nat64().is_some() && is_ipv6 == (side == Side::Inside) => {
+                self.forward_plain((kind, side), flow, timeouts, now, packet)?
+            }
+            None if flow.nat64().is_none() && is_ipv6 => {
+                self.forward_plain((kind, side), flow, timeouts, now, packet)?
+            }
+            None => return None,
         };
         Some((side.opposite(), added))
     }
 
-    /// It is compiled for the layout `K` that the flow needs, so that IPv4 costs no more in a cluster that has IPv6.
+    /// It is compiled for the layout `K` that the flow needs, so that IPv4 costs no more in a cluster that has IPv6, or in an envelope.
     #[inline(always)]
     fn forward_plain<K: Layout>(
         &self,
@@ -89,10 +107,10 @@ impl<L: Layout> Middlebox<L> {
             let forward = Self::forwarder(found.kind);
             return forward(self, flow.as_ipv4_mut(), timeouts, now, packet).then_some(side.opposite());
         }
-        let envelope = self.envelope_of(side, flow, packet)?;
-        let contents = &mut packet[envelope.map_or(0, |it| it.len)..];
-        let has_passed = Self::forwarder(found.kind)(self, flow, timeouts, now, contents);
-        has_passed.then(|| envelope.map_or(side.opposite(), |it| self.take_off(it, packet)))
+        let is_enveloped = side == Side::Inside && flow.realm().is_some();
+        let len = if is_enveloped { self.plan.envelope_len(packet)? } else { 0 };
+        let has_passed = Self::forwarder(found.kind)(self, flow, timeouts, now, &mut packet[len..]);
+        has_passed.then(|| if is_enveloped { self.take_off(len, packet) } else { side.opposite() })
     }
 
     /// [`forward_in_place`](Self::forward_in_place) for one of the [`kinds`].

@@ -14,16 +14,17 @@
 //! Every check comes before the first write, so a dropped packet changes nothing and keeps nothing alive (RFC 7857, section 7).
 
 use keel_packet::tcp::Segment;
-use keel_packet::{Headers, Ordinary, Transport};
+use keel_packet::{Endpoint, Headers, Ordinary, Transport};
 use keel_state::{Fate, Side, Slot};
 
 use super::Middlebox;
 use super::classify::{Parsed, Path};
+use super::envelope::qualified;
 use super::opening::{Allowed, Place};
 use super::reuse::Sequel;
 use super::{nat64, waiting};
 use crate::identification::RUN;
-use crate::{DropReason, Flow, Layout, Note, State, block_log, former};
+use crate::{DropReason, Flow, Layout, Note, Realm, State, block_log, former};
 
 /// What a packet has found of its flow.
 struct Known<L> {
@@ -96,27 +97,37 @@ impl<L: Layout> Middlebox<L> {
         if self.is_enveloped(parsed.side, packet) {
             return self.process_enveloped(state, parsed, found, packet);
         }
-        match (parsed.path, parsed.side, found) {
-            (Path::Ordinary(Ordinary::Datagram), Side::Inside, None) => {
-                self.forward_first::<false>(state, packet)?
+        match parsed.path {
+            Path::Ordinary(kind) => {
+                let may_be_first = parsed.side == Side::Inside && found.is_none();
+                if may_be_first && self.forward_if_first::<false>(state, kind, None, packet)? {
+                    self.number(state, packet);
+                    return Ok(Fate::Leaves(Side::Outside));
+                }
+                self.process_sound(state, parsed, kind.headers(packet), found, packet)
             }
-            (Path::Ordinary(Ordinary::Opening), Side::Inside, None)
-                if Ordinary::is_first_segment::<L::End>(packet) =>
-            {
-                self.forward_first::<true>(state, packet)?
-            }
-            (Path::Ordinary(kind), ..) => {
-                return self.process_sound(state, parsed, kind.headers(packet), found, packet);
-            }
-            (Path::Other, ..) => {
-                return self.process_sound(state, parsed, Headers::read(packet)?, found, packet);
-            }
-            (Path::Unusual, ..) => {
-                return self.process_unusual(state, parsed, None, packet).map(|()| Fate::Taken);
-            }
+            Path::Other => self.process_sound(state, parsed, Headers::read(packet)?, found, packet),
+            Path::Unusual => self.process_unusual(state, parsed, None, packet).map(|()| Fate::Taken),
         }
-        self.number(state, packet);
-        Ok(Fate::Leaves(Side::Outside))
+    }
+
+    /// Forwards a packet from inside that has found no record, and returns true, if it is a datagram or a SYN.
+    #[inline(always)]
+    pub(super) fn forward_if_first<const IS_IN_REALM: bool>(
+        &mut self,
+        state: &mut State<'_, L>,
+        kind: Ordinary,
+        realm: Option<Realm>,
+        packet: &mut [u8],
+    ) -> Result<bool, DropReason> {
+        match kind {
+            Ordinary::Datagram => self.forward_first::<false, IS_IN_REALM>(state, &realm, packet)?,
+            Ordinary::Opening if Ordinary::is_first_segment::<L::End>(packet) => {
+                self.forward_first::<true, IS_IN_REALM>(state, &realm, packet)?
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
     }
 
     /// Takes any packet through the stages.
@@ -146,17 +157,19 @@ impl<L: Layout> Middlebox<L> {
     /// No function that is not inlined may be given its headers, or return its flow. They would then have to lie in memory, and the compiler
     /// would no longer know even the protocol.
     #[inline(never)]
-    fn forward_first<const IS_TCP: bool>(
+    fn forward_first<const IS_TCP: bool, const IS_IN_REALM: bool>(
         &mut self,
         state: &mut State<'_, L>,
+        realm: &Option<Realm>,
         packet: &mut [u8],
     ) -> Result<(), DropReason> {
-        let (side, headers) = (Side::Inside, &self.headers_of_first(IS_TCP, packet));
+        let realm = IS_IN_REALM.then(|| realm.expect("the packet came in an envelope"));
+        let (side, headers) = (Side::Inside, &self.headers_of_first(IS_TCP, realm, packet));
         self.screen(state, side, headers, None, packet)?;
         let allowed = self.allow(state, side, headers, None)?;
         match self.open_if_there_is_room(state, side, headers, allowed, packet) {
             Ok(mapped) => self.pass(state, side, headers, None, mapped, packet),
-            Err(reason) => self.forward_refused(state, IS_TCP, reason, packet),
+            Err(reason) => self.forward_refused(state, IS_TCP, realm, reason, packet),
         }
     }
 
@@ -167,21 +180,23 @@ impl<L: Layout> Middlebox<L> {
         &mut self,
         state: &mut State<'_, L>,
         is_tcp: bool,
+        realm: Option<Realm>,
         reason: DropReason,
         packet: &mut [u8],
     ) -> Result<(), DropReason> {
-        let (side, headers) = (Side::Inside, &self.headers_of_first(is_tcp, packet));
+        let (side, headers) = (Side::Inside, &self.headers_of_first(is_tcp, realm, packet));
         let allowed = Allowed { inside: headers.source, ended: None };
         let mapped = self.open_after_refusal(state, (side, headers), allowed, reason, packet)?;
         self.pass(state, side, headers, None, mapped, packet)
     }
 
     #[inline(always)]
-    fn headers_of_first(&self, is_tcp: bool, packet: &[u8]) -> Headers<L::End> {
+    fn headers_of_first(&self, is_tcp: bool, realm: Option<Realm>, packet: &[u8]) -> Headers<L::End> {
+        assert!(realm.is_none() || !L::End::reads_as_ipv6(packet), "an envelope has IPv4 in it");
         let headers = if is_tcp { Ordinary::Opening } else { Ordinary::Datagram }.headers(packet);
         let acknowledges = matches!(headers.transport, Transport::Tcp(it) if it.acknowledgement.is_some());
         assert!(!acknowledges, "the packet is not a flow's first");
-        self.plan.resolve(Side::Inside, headers)
+        qualified::<L>(realm, self.plan.resolve(Side::Inside, headers))
     }
 
     /// The stages that follow *map*, and the rewriting.

@@ -45,6 +45,21 @@ impl Plan {
         }
     }
 
+    /// The length of an envelope that has been found sound.
+    #[inline(always)]
+    pub(crate) fn envelope_len(&self, packet: &[u8]) -> Option<usize> {
+        if softwire::has_no_extensions(packet) {
+            Some(ipv6::HEADER_LEN)
+        } else {
+            self.other_envelope_len(packet)
+        }
+    }
+
+    #[inline(never)]
+    fn other_envelope_len(&self, packet: &[u8]) -> Option<usize> {
+        Some(self.envelope(packet).ok()?.len)
+    }
+
     /// The way to a realm's subscribers. A tunnel's flows may outlast that.
     #[inline(always)]
     pub(crate) fn path_to(&self, realm: Realm) -> Result<&Path, DropReason> {
@@ -55,7 +70,7 @@ impl Plan {
     }
 
     /// What puts a packet for a realm in its envelope. It is of no use unless there is a [path](Self::path_to).
-    #[inline(never)]
+    #[inline(always)]
     pub(crate) fn envelope_for(&self, realm: Realm, packet: &[u8]) -> Splice {
         match realm {
             Realm::Softwire(home) => Splice::new(
