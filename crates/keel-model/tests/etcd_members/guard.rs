@@ -53,6 +53,10 @@ impl Word {
     /// Once the command has ended.
     pub const OVER: Self = Self { off: 0, disks: [None; SERVERS], voters: [false; SERVERS] };
 
+    pub fn vouches_for(&self, place: Place) -> bool {
+        self.disks[place].is_some()
+    }
+
     /// Whether a server that it names would hear of it, on whichever of the others the command runs, and so wait.
     pub fn holds_back(&self, etcd: &Etcd, me: Place, guide: Place) -> bool {
         let asks =

@@ -93,7 +93,10 @@ impl Model for Search {
                 let may_start = may_resume(etcd, place, self.flaw) && is_free(place, place)
                     || state.resumes_on_word(place);
                 steps.extend(may_start.then_some(Step::Resume(place)));
-                steps.push(Step::GoBack(place));
+                // The operator who has vouched for a disk puts no copy in its place while the command runs.
+                let is_vouched_for = matches!(state.old_disk, OldDisk::Copied(..))
+                    && state.word.is_some_and(|it| it.vouches_for(place));
+                steps.extend((!is_vouched_for).then_some(Step::GoBack(place)));
                 continue;
             }
             steps.extend([Step::Stop(place), Step::CopyDisk(place)]);
