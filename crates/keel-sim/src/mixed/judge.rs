@@ -374,8 +374,9 @@ impl Mixed {
         let Some(number) = legs.iter().rposition(|leg| leg.judged.is_some()) else {
             return wrong(Promise::FailClosed, "a packet that was never judged whole");
         };
-        // An error that Keel makes of a hairpin's second half quotes the identification that the first half left with.
-        let first = legs[0].left.as_ref().filter(|_| number > 0 && legs[0].letter.error.is_none());
+        // An error that Keel makes of a hairpin's second half quotes the identification that the first half left with. NAT64 keeps none.
+        let first =
+            legs[0].left.as_ref().filter(|_| number > 0 && legs[0].letter.error.is_none() && !self.is_nat64);
         let quoted_id = first.map_or(id, |left| left.identification);
         let leg = &mut legs[number];
         let (moment, decision) = leg.judged.expect("it was just found");
