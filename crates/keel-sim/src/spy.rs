@@ -444,8 +444,14 @@ impl<L: Layout> BurstFunction for Spy<L> {
         self.middlebox.flow_hash(packet)
     }
 
-    fn prepare(&self, occupancy: &Occupancy, class: &Classified<Self::Parsed, L::Key>, step: usize) {
-        self.middlebox.prepare(occupancy, &class.parsed, step);
+    fn prepare(
+        &self,
+        occupancy: &Occupancy,
+        class: &Classified<Self::Parsed, L::Key>,
+        step: usize,
+        fetches: &mut keel_state::Fetches,
+    ) {
+        self.middlebox.prepare(occupancy, &class.parsed, step, fetches);
     }
 
     fn may_close(&self, class: &Self::Parsed) -> bool {

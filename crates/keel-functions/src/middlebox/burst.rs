@@ -1,7 +1,7 @@
 //! The middlebox as the engine's bursts see it.
 
 use keel_packet::Ordinary;
-use keel_state::{Added, BurstFunction, Classified, Exit, InPlace, PacketRef, Plain, Side};
+use keel_state::{Added, BurstFunction, Classified, Exit, Fetches, InPlace, PacketRef, Plain, Side};
 
 use super::Middlebox;
 use super::classify::{Parsed, Path, as_unusual};
@@ -66,13 +66,19 @@ impl<L: Layout> BurstFunction for Middlebox<L> {
     }
 
     #[inline]
-    fn prepare(&self, occupancy: &Occupancy, class: &Classified<Parsed, L::Key>, step: usize) {
+    fn prepare(
+        &self,
+        occupancy: &Occupancy,
+        class: &Classified<Parsed, L::Key>,
+        step: usize,
+        fetches: &mut Fetches,
+    ) {
         let (source, protocol) = flow::source_and_protocol::<L>(class.key);
         let subscriber = self.plan.subscriber_at(source);
         match (class.parsed.side, class.parsed.path, step) {
             (Side::Outside, ..) | (_, Path::Unusual, _) => {}
-            (.., 0) => occupancy.prepare_for(subscriber),
-            _ => occupancy.prepare_port_for(subscriber, protocol),
+            (.., 0) => occupancy.prepare_for(subscriber, fetches),
+            _ => occupancy.prepare_port_for(subscriber, protocol, fetches),
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::hint::select_unpredictable;
 
-use keel_memory::{Flat, prefetch_element};
+use keel_memory::{Fetches, Flat};
 use keel_packet::Protocol;
 use keel_state::invariant;
 use rand::Rng;
@@ -267,18 +267,18 @@ impl Ports {
             as u16
     }
 
-    /// Prefetches what drawing a port from a block reads.
+    /// Adds what drawing a port from a block reads.
     #[inline(always)]
-    pub(super) fn prefetch_block(&self, address: usize, protocol: Protocol, block: u16) {
+    pub(super) fn fetch_block(&self, address: usize, protocol: Protocol, block: u16, fetches: &mut Fetches) {
         let (space, start) = (space_of(protocol), self.start_of(address, block));
-        self.prefetch(Spot { address, space, block, start, bit: space * self.block_size });
+        self.fetch(Spot { address, space, block, start, bit: space * self.block_size }, fetches);
     }
 
-    /// Prefetches what taking or giving back a port touches.
+    /// Adds what taking or giving back a port touches.
     #[inline(always)]
-    pub(super) fn prefetch(&self, Spot { start, bit, .. }: Spot) {
-        prefetch_element(&self.blocks, start + std::mem::offset_of!(Head, holder) / size_of::<u64>());
-        prefetch_element(&self.blocks, start + HEAD_WORDS + bit / WORD);
+    pub(super) fn fetch(&self, Spot { start, bit, .. }: Spot, fetches: &mut Fetches) {
+        fetches.add(&self.blocks, start + std::mem::offset_of!(Head, holder) / size_of::<u64>());
+        fetches.add(&self.blocks, start + HEAD_WORDS + bit / WORD);
     }
 
     /// Whether `subscriber` may [take](Self::take) a port. If so, its block is marked as that subscriber's.

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use keel_memory::{Flat, prefetch_elements};
+use keel_memory::{Fetches, Flat};
 use zerocopy::FromZeros;
 
 use super::ports::Holding;
@@ -119,9 +119,9 @@ impl Subscribers {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, id: SubscriberId) {
-        // A search often runs on to the next entries.
-        prefetch_elements::<3, _>(&self.entries, self.home(id));
+    pub fn fetch(&self, id: SubscriberId, fetches: &mut Fetches) {
+        // A search often runs on to the next entry.
+        fetches.add_all::<2, _>(&self.entries, self.home(id));
     }
 
     #[inline(always)]

@@ -47,6 +47,7 @@ impl<L: Layout> NetworkFunction for General<L> {
         fn frees_room_at(&_, derived: &Occupancy, record: &Flow<L>) -> Option<keel_state::ShardTime>;
         fn give_way(&mut _, state: &mut State<'_, L>, slot: Slot);
         fn is_short_of_room(&_, derived: &Occupancy, records: usize) -> bool;
+        fn outlives_expiry(&_, record: &Flow<L>) -> bool;
         fn use_format(&mut _, format: keel_state::Format);
         fn begin_owning(&mut _, shard: ShardId);
         fn expire(&mut _, state: &mut State<'_, L>, slot: Slot);

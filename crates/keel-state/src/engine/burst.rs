@@ -16,6 +16,8 @@ use crate::{BurstFunction, Classified, ClassifiedBy, Event, KINDS, Record, Shard
 /// Packets whose lookups overlap. A lookup is two cache misses, and one at a time they would be most of a
 /// packet's cost. A place in a burst is one byte.
 pub(super) const BURST: usize = 1 << u8::BITS;
+/// What so many packets that open or close a flow will touch is fetched together.
+const PREPARED_AT_ONCE: usize = 40;
 
 /// A packet for a shard that this worker serves, once it has passed the checks that need no state.
 pub(super) struct Staged<'p, 'a, F: BurstFunction> {
@@ -156,28 +158,34 @@ impl<F: BurstFunction> Engine<F> {
 
     /// Prefetches what else the `costly` packets will need.
     #[inline(never)]
-    fn prepare(&self, burst: &mut [Staged<'_, '_, F>], costly: &[u8]) {
-        let may_open = self.refusal.may_admit();
-        for Staged { shard, class, guess, .. } in costly.iter().map(|&at| &burst[usize::from(at)]) {
-            if *guess == Guess::NONE {
-                let store = store_of(&self.shards, *shard);
-                store.prefetch_overflow(class.index, store.hash(class.key));
-                if may_open {
-                    self.function.prepare(store.derived(), class, 0);
+    fn prepare(&mut self, burst: &mut [Staged<'_, '_, F>], costly: &[u8]) {
+        let (may_open, fetches) = (self.refusal.may_admit(), &mut self.fetches);
+        for costly in costly.chunks(PREPARED_AT_ONCE) {
+            for Staged { shard, class, guess, .. } in costly.iter().map(|&at| &burst[usize::from(at)]) {
+                if *guess == Guess::NONE {
+                    let store = store_of(&self.shards, *shard);
+                    store.fetch_overflow(class.index, store.hash(class.key), fetches);
+                    if may_open {
+                        self.function.prepare(store.derived(), class, 0, fetches);
+                    }
                 }
             }
+            fetches.start();
         }
-        for &at in costly {
-            let Staged { shard, class, guess, .. } = &mut burst[usize::from(at)];
-            let store = store_of(&self.shards, *shard);
-            match guess.slot() {
-                Some(slot) => store.prefetch_closing(slot),
-                // It is in a bucket that has overflowed, or has no record.
-                None => *guess = store.guess_again(class.index, store.hash(class.key)),
+        for costly in costly.chunks(PREPARED_AT_ONCE) {
+            for &at in costly {
+                let Staged { shard, class, guess, .. } = &mut burst[usize::from(at)];
+                let store = store_of(&self.shards, *shard);
+                match guess.slot() {
+                    Some(slot) => store.fetch_closing(slot, fetches),
+                    // It is in a bucket that has overflowed, or has no record.
+                    None => *guess = store.guess_again(class.index, store.hash(class.key)),
+                }
+                if may_open && *guess == Guess::NONE {
+                    self.function.prepare(store.derived(), class, 1, fetches);
+                }
             }
-            if may_open && *guess == Guess::NONE {
-                self.function.prepare(store.derived(), class, 1);
-            }
+            fetches.start();
         }
     }
 }

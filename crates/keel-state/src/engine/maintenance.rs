@@ -19,6 +19,8 @@ const SHORTEST_STEP: Duration = Duration::from_micros(50);
 const COPY_STEP: Duration = Duration::from_millis(1);
 /// Alarms in one turn, unless new flows have earned more. They are few, so that a mass expiry does not hold packets up.
 const ALARMS_AT_ONCE: usize = 64;
+/// The same for the turn that each shard has in any case. It takes what a busy shard has gathered since its last, in one burst.
+const ALARMS_IN_TURN: usize = 256;
 
 /// Where the work stands.
 #[derive(Default)]
@@ -54,7 +56,7 @@ impl<F: BurstFunction> Engine<F> {
         let elapsed = elapsed.min(TURN);
         for _ in 0..=elapsed.subsec_nanos() / CATCH_UP.subsec_nanos() {
             let Some(shard) = self.maintenance.behind.pop() else { break };
-            self.expire(now, shard);
+            self.expire(now, shard, ALARMS_AT_ONCE);
         }
         for _ in
             0..(self.active.len() * elapsed.subsec_nanos() as usize).div_ceil(TURN.subsec_nanos() as usize)
@@ -63,7 +65,8 @@ impl<F: BurstFunction> Engine<F> {
             let shard = self.active[self.maintenance.turn];
             self.sample_commits(now, shard);
             self.note_service(now, shard);
-            self.expire(now, shard);
+            let is_behind = self.maintenance.behind.contains(&shard);
+            self.expire(now, shard, if is_behind { ALARMS_AT_ONCE } else { ALARMS_IN_TURN });
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role {
                 owner.store.flush_indexes();
             }
@@ -86,13 +89,12 @@ impl<F: BurstFunction> Engine<F> {
         self.maintenance.done_at + self.active.iter().map(wait).min().unwrap_or(IDLE_TURN)
     }
 
-    fn expire(&mut self, now: Time, shard: ShardId) {
+    fn expire(&mut self, now: Time, shard: ShardId, usual: usize) {
         let _stage = Stage::Expire.enter();
         let more = match &mut self.shards[shard.index()].role {
             Role::Owner(owner) => {
                 owner.log.clock.note_turn(now);
-                let most @ 1.. = owner.take_alarms(ALARMS_AT_ONCE, self.settings.log_bytes, &self.function)
-                else {
+                let most @ 1.. = owner.take_alarms(usual, self.settings.log_bytes, &self.function) else {
                     return;
                 };
                 owner.set_time(now);
@@ -102,7 +104,7 @@ impl<F: BurstFunction> Engine<F> {
                 self.events.add(Event::RecordsExpired, expired);
                 more || has_more_to_pay
             }
-            Role::Backup(backup) => backup.tend_timers(now, ALARMS_AT_ONCE, &mut self.maintenance.due),
+            Role::Backup(backup) => backup.tend_timers(now, usual, &mut self.maintenance.due),
             _ => false,
         };
         if more && !self.maintenance.behind.contains(&shard) {

@@ -1,6 +1,6 @@
 //! What a function may add to make the packet path fast: prefetching, parking, and the fast path.
 
-use crate::{Added, ClassifiedBy, Exit, InPlace, NetworkFunction, PacketRef, Plain, Side};
+use crate::{Added, ClassifiedBy, Exit, Fetches, InPlace, NetworkFunction, PacketRef, Plain, Side};
 
 /// A function as the [`Engine`](crate::Engine) runs it. Every method has a default, with which each packet goes whole to its
 /// owner and through [`process`](NetworkFunction::process).
@@ -48,9 +48,16 @@ pub trait BurstFunction: NetworkFunction {
         0
     }
 
-    /// Says that a packet which has no record is about to be processed, so that it can prefetch what it will read.
-    /// In `step` 1 it may follow what it prefetched in step 0.
-    fn prepare(&self, _derived: &Self::Derived, _class: &ClassifiedBy<Self>, _step: usize) {}
+    /// Says that a packet which has no record is about to be processed, so that it can add what it will read to the `fetches`.
+    /// In `step` 1 it may follow what it added in step 0.
+    fn prepare(
+        &self,
+        _derived: &Self::Derived,
+        _class: &ClassifiedBy<Self>,
+        _step: usize,
+        _fetches: &mut Fetches,
+    ) {
+    }
 
     /// Whether a packet may cut its record's life short, as a TCP FIN does. That touches the timers and the derived
     /// state, which are then prefetched too.

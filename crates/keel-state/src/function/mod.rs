@@ -148,7 +148,7 @@ pub trait NetworkFunction {
         false
     }
 
-    /// Whether [`expire`](Self::expire) is likely to leave a record in the table. It only decides what is prefetched.
+    /// Whether [`expire`](Self::expire) is likely to leave a record in the table. It decides what is prefetched, and of records that are due together, these come last.
     fn outlives_expiry(&self, _record: &Self::Record) -> bool {
         false
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use keel_memory::{CHUNK_BYTES, Chunk};
+use keel_memory::{CHUNK_BYTES, Chunk, prefetch_all_to_write};
 
 use crate::message::MOST_CHANGES;
 
@@ -29,6 +29,9 @@ impl Bytes {
         }
         self.chunks[chunk][address % CHUNK_BYTES..][..changes.len()].copy_from_slice(changes);
         self.end += changes.len();
+        // The next batch is likely to be as long. Its lines were last used many rounds ago.
+        let rest = &self.chunks[chunk][self.end - address + address % CHUNK_BYTES..];
+        prefetch_all_to_write(&rest[..changes.len().min(rest.len())]);
         address
     }
 

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Owner;
-use crate::ahead::in_groups;
 use crate::faults::{self, NOTICE_MS, Service};
 use crate::time::GRACE_MS;
 use crate::{Cut, Derived, NetworkFunction, Record, ShardTime, Slot, Time, Timeout, Vitality};
@@ -25,6 +24,8 @@ const FIRST_TO_GO_MS: i32 = 1500;
 /// A fault's sleepers are all due together. If they are more than this, they are removed over so long, in the order of their slots.
 const MANY_SLEEPERS: usize = 1024;
 const LINGER_MS: usize = 30_000;
+/// All that so many expiries touch is fetched together.
+const EXPIRED_AT_ONCE: usize = 36;
 /// How many records the walk passes in one turn.
 const WALKED_AT_ONCE: usize = 128;
 
@@ -98,24 +99,18 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         };
         let soonest = ShardTime(horizon.0.wrapping_add(1));
         let has_expired = |record: &&R| horizon.millis_since(record.deadline()) >= 0;
-        let mut kept = 0;
-        for at in 0..due.len() {
-            match self.store.get(due[at]).filter(has_expired) {
-                Some(_) => (due[kept], kept) = (due[at], kept + 1),
-                None => self.store.rearm(due[at], soonest),
-            }
-        }
-        due.truncate(kept);
+        // Records that fare alike are dealt with in a row, here and then on each backup, so that the processor can predict them.
+        let (due, early) = partition(due, |slot| self.store.get(slot).filter(has_expired).is_some());
+        let (ending, outliving) =
+            partition(due, |slot| !self.store.get(slot).is_some_and(|it| function.outlives_expiry(it)));
+        early.iter().for_each(|&slot| self.store.rearm(slot, soonest));
         let may_keep = self.writer.faults.matter(self.writer.time);
         let has_skips = !self.log.clock.skips.is_empty();
         let mut expired = 0;
-        for (later, group) in in_groups(due, 0) {
-            for &slot in later {
-                match self.store.get(slot).is_some_and(|record| function.outlives_expiry(record)) {
-                    true => self.store.prefetch_closing(slot),
-                    false => self.store.prefetch_change(slot, None),
-                }
-            }
+        let groups = ending.chunks(EXPIRED_AT_ONCE).map(|it| (it, true));
+        for (group, removes) in groups.chain(outliving.chunks(EXPIRED_AT_ONCE).map(|it| (it, false))) {
+            group.iter().for_each(|&slot| self.store.expect_expiry(slot, removes));
+            self.store.start_fetches();
             for &slot in group {
                 if !self.gate_can_take_expiry() {
                     self.put_off.push(slot);
@@ -322,4 +317,16 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             self.log.notes = faults.notes();
         }
     }
+}
+
+/// Moves the `slots` that pass the `test` to the front, in their order and with no branch. Returns those, and the others.
+#[inline(always)]
+fn partition(slots: &mut [Slot], test: impl Fn(Slot) -> bool) -> (&mut [Slot], &mut [Slot]) {
+    let mut passed = 0;
+    for at in 0..slots.len() {
+        let passes = test(slots[at]);
+        slots.swap(passed, at);
+        passed += usize::from(passes);
+    }
+    slots.split_at_mut(passed)
 }

@@ -4,11 +4,9 @@
 //! middle of traffic to clear its tombstones. This one has a fixed size and no tombstones: each bucket counts
 //! the entries that passed it by when it was full, and a search goes on only while that count is not zero.
 //!
-//! Entries come and go by way of a short queue, which searches read too. So nothing waits for a bucket in order to change it.
+//! Entries come and go by way of a queue, which searches read too. So the buckets of many changes are fetched together.
 
-use std::ops::Range;
-
-use keel_memory::{Flat, prefetch, prefetch_element};
+use keel_memory::{Fetches, Flat, prefetch, prefetch_element};
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute, transmute_ref};
 
 use crate::Slot;
@@ -17,8 +15,10 @@ use crate::lanes::{LANES, Lanes};
 const WAYS: usize = LANES - 1;
 /// Entries for each bucket when the table is full. About one bucket in ten then overflows.
 const FILL: usize = 11;
-/// When so many changes are queued, the newer half have their buckets prefetched, and the older half are made.
-const QUEUED: usize = LANES;
+/// When so many changes are queued, they are made.
+const QUEUED: usize = 128;
+/// The bits of the filter that tells most searches that the queue has nothing for them.
+const FILTER_BITS: usize = 512;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(64))]
@@ -77,23 +77,39 @@ impl Search<'_> {
 pub(super) struct Index {
     buckets: Flat<Bucket>,
     tag_mask: u32,
+    queued: usize,
     queue: Queue,
 }
 
 /// Changes that the buckets do not show yet, oldest first.
-#[derive(Default)]
+#[repr(C, align(64))]
 struct Queue {
-    len: usize,
-    /// Zeros from `len` on.
-    entries: [u32; QUEUED],
-    homes: [u32; QUEUED],
-    is_insertion: [bool; QUEUED],
+    /// A bit for the home of each insertion.
+    filter: [u64; FILTER_BITS / 64],
+    changes: [Queued; QUEUED],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Queued {
+    home: u32,
+    /// One of these is the entry, and the other zero.
+    old: u32,
+    new: u32,
+}
+
+impl Queue {
+    /// The word of the filter that is for a bucket, and its bit.
+    #[inline(always)]
+    fn filter_of(home: usize) -> (usize, u64) {
+        (home % FILTER_BITS / 64, 1 << (home % 64))
+    }
 }
 
 impl Index {
     pub fn new(capacity: usize) -> Self {
         let tag_mask = !(capacity.next_power_of_two() as u32 - 1);
-        Self { buckets: Flat::zeroed(capacity.div_ceil(FILL)), tag_mask, queue: Queue::default() }
+        let queue = Queue { changes: [Queued::default(); QUEUED], filter: [0; FILTER_BITS / 64] };
+        Self { buckets: Flat::zeroed(capacity.div_ceil(FILL)), tag_mask, queued: 0, queue }
     }
 
     pub fn bytes_for(capacity: usize) -> usize {
@@ -111,12 +127,12 @@ impl Index {
         Search { bucket, tag_mask: self.tag_mask, tag: self.tag(hash) }
     }
 
-    /// Prefetches the bucket that a search would go on to, if it would. The home bucket should be in the cache by now.
+    /// Adds the bucket that a search would go on to, if it would. The home bucket should be in the cache by now.
     #[inline]
-    pub fn prefetch_overflow(&self, hash: u64) {
+    pub fn fetch_overflow(&self, hash: u64, fetches: &mut Fetches) {
         let at = self.home(hash);
         if self.buckets[at].passed_by > 0 {
-            prefetch(&self.buckets[self.after(at)]);
+            fetches.add(&self.buckets, self.after(at));
         }
     }
 
@@ -139,71 +155,64 @@ impl Index {
             }
             at = self.after(at);
         }
-        let mut places = Lanes::new(self.queue.entries).matching(self.tag_mask, self.tag(hash));
-        while places != 0 {
-            let slot = Slot(self.queue.entries[places.trailing_zeros() as usize] & !self.tag_mask);
-            if is_match(slot) {
-                return Some(slot);
-            }
-            places &= places - 1;
-        }
-        None
+        let (word, bit) = Queue::filter_of(self.home(hash));
+        if self.queue.filter[word] & bit == 0 { None } else { self.find_queued(hash, is_match) }
+    }
+
+    #[inline(never)]
+    fn find_queued(&self, hash: u64, mut is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
+        let entries = self.queue.changes[..self.queued].iter().map(|it| it.new);
+        let tagged = entries.filter(|entry| entry & self.tag_mask == self.tag(hash));
+        tagged.map(|entry| Slot(entry & !self.tag_mask)).find(|&slot| is_match(slot))
     }
 
     #[inline(always)]
     pub fn insert(&mut self, hash: u64, slot: Slot) {
-        self.enqueue(hash, slot, true);
+        let (word, bit) = Queue::filter_of(self.home(hash));
+        self.queue.filter[word] |= bit;
+        self.enqueue(Queued { home: self.home(hash) as u32, old: 0, new: self.tag(hash) | slot.0 });
     }
 
     #[inline(always)]
     pub fn remove(&mut self, hash: u64, slot: Slot) {
-        self.enqueue(hash, slot, false);
+        self.enqueue(Queued { home: self.home(hash) as u32, old: self.tag(hash) | slot.0, new: 0 });
     }
 
     /// Empties the queue, so that a [peek](Search::peek) finds the newest entries too.
     #[inline]
     pub fn flush(&mut self) {
-        self.prefetch_queued(0..self.queue.len);
-        while self.queue.len > 0 {
-            self.make_oldest_changes();
+        if self.queued > 0 {
+            self.make_changes();
         }
     }
 
     #[inline(always)]
-    fn enqueue(&mut self, hash: u64, slot: Slot, is_insertion: bool) {
-        let (at, entry, home) = (self.queue.len % QUEUED, self.tag(hash) | slot.0, self.home(hash) as u32);
-        let queue = &mut self.queue;
-        (queue.entries[at], queue.homes[at], queue.is_insertion[at]) = (entry, home, is_insertion);
-        queue.len = at + 1;
-        if queue.len == QUEUED {
-            self.make_oldest_changes();
+    fn enqueue(&mut self, change: Queued) {
+        self.queue.changes[self.queued % QUEUED] = change;
+        self.queued += 1;
+        if self.queued == QUEUED {
+            self.make_changes();
         }
-    }
-
-    #[inline(always)]
-    fn prefetch_queued(&self, places: Range<usize>) {
-        self.queue.homes[places].iter().for_each(|&home| prefetch_element(&self.buckets, home as usize));
     }
 
     #[inline(never)]
-    fn make_oldest_changes(&mut self) {
-        const HALF: usize = QUEUED / 2;
-        for at in 0..self.queue.len.min(HALF) {
-            let (entry, home) = (self.queue.entries[at], self.queue.homes[at] as usize);
-            let (old, new, passing) =
-                if self.queue.is_insertion[at] { (0, entry, 1) } else { (entry, 0, -1) };
-            if !self.buckets[home].replace(old, new) {
-                self.replace_beyond(home, old, new, passing);
+    fn make_changes(&mut self) {
+        let len = std::mem::take(&mut self.queued).min(QUEUED);
+        self.queue.changes[..len].iter().for_each(|it| prefetch_element(&self.buckets, it.home as usize));
+        self.queue.filter.fill(0);
+        // In a full table, a tenth of them go on to the next bucket.
+        for home in self.queue.changes[..len].iter().map(|it| it.home as usize) {
+            prefetch_element(
+                &self.buckets,
+                home + usize::from(self.buckets[home].entries[WAYS - 1] | self.buckets[home].passed_by != 0),
+            );
+        }
+        for at in 0..len {
+            let Queued { home, old, new } = self.queue.changes[at];
+            if !self.buckets[home as usize].replace(old, new) {
+                self.replace_beyond(home as usize, old, new, if old == 0 { 1 } else { -1 });
             }
         }
-        // Only now, since a prefetch that misses the TLB would hold up the changes.
-        self.prefetch_queued(HALF..QUEUED);
-        let Queue { len, entries, homes, is_insertion } = &mut self.queue;
-        *len = len.saturating_sub(HALF);
-        entries.copy_within(HALF.., 0);
-        entries[HALF..].fill(0);
-        homes.copy_within(HALF.., 0);
-        is_insertion.copy_within(HALF.., 0);
     }
 
     #[inline(never)]

@@ -116,7 +116,7 @@ proptest! {
                     backup.follow(slot, None);
                 } else if find(&owner, name).is_none_or(|holder| holder == slot) {
                     match owner.get(slot) {
-                        Some(_) => backup.follow_change(slot, |_| item),
+                        Some(_) => backup.follow_change(slot, |_| item).unwrap(),
                         None => backup.follow(slot, Some(&item)),
                     }
                     owner.put(slot, &item);

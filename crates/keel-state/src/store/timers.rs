@@ -7,18 +7,24 @@
 //! There are two ways to find the alarms that are due. A [ring](Timers::ring) goes down the tree, and finds them all, to the millisecond.
 //! A [sweep](Timers::sweep) goes round the table in order, and finds each up to a lap late, for a fraction of the cost.
 
-use keel_memory::{Flat, prefetch, prefetch_element};
+use arrayvec::ArrayVec;
+use keel_memory::{Fetches, Flat, prefetch, prefetch_element};
 
 use zerocopy::FromZeros;
 
 use crate::lanes::{LANES, Lanes};
-use crate::{ShardTime, Slot};
+use crate::{MAX_RECORDS, ShardTime, Slot};
 
 /// One cache line of alarms.
 const FAN: usize = LANES;
 const OFF: u32 = 0;
 /// The sweep moves by one group of this level at a time, which is a *span* of 256 slots.
 const SPAN_LEVEL: usize = 1;
+const MOST_LEVELS: usize = MAX_RECORDS.ilog2().div_ceil(FAN.ilog2()) as usize;
+/// A sweep that has kept its pace waits for so long, so that it finds enough alarms to fetch their records together.
+const SWEEP_STEP_MS: usize = 4;
+/// The alarms of so many spans are fetched together.
+const SPANS_AHEAD: usize = 16;
 
 #[derive(Clone, Copy, FromZeros)]
 #[repr(C, align(64))]
@@ -26,7 +32,7 @@ struct Group([u32; FAN]);
 
 pub(super) struct Timers {
     /// The slots' own alarms first, and last the level that is a single group.
-    levels: Vec<Flat<Group>>,
+    levels: ArrayVec<Flat<Group>, MOST_LEVELS>,
     /// The level and number of each group that a ring has looked at.
     visited: Vec<(usize, usize)>,
     sweep: Sweep,
@@ -45,7 +51,7 @@ struct Sweep {
 impl Timers {
     pub fn new(capacity: usize) -> Self {
         let mut levels =
-            vec![Flat::zeroed(capacity.div_ceil(FAN)), Flat::zeroed(capacity.div_ceil(FAN * FAN))];
+            ArrayVec::from_iter([FAN, FAN * FAN].map(|slots| Flat::zeroed(capacity.div_ceil(slots))));
         while let Some(groups @ 2..) = levels.last().map(|level| level.len()) {
             levels.push(Flat::zeroed(groups.div_ceil(FAN)));
         }
@@ -64,6 +70,16 @@ impl Timers {
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
         prefetch_element(&self.levels[0], slot.index() / FAN);
+        prefetch_element(&self.levels[SPAN_LEVEL], slot.index() / FAN / FAN);
+    }
+
+    /// For an alarm that is to be turned off, or else `set`.
+    #[inline(always)]
+    pub fn fetch(&self, slot: Slot, sets: bool, fetches: &mut Fetches) {
+        fetches.add(&self.levels[0], slot.index() / FAN);
+        if sets {
+            fetches.add(&self.levels[SPAN_LEVEL], slot.index() / FAN / FAN);
+        }
     }
 
     /// Makes the slot's alarm go off at `time` or sooner.
@@ -124,14 +140,36 @@ impl Timers {
     pub fn sweep(&mut self, now: ShardTime, lap_ms: usize, most: usize, due: &mut Vec<Slot>) -> bool {
         let spans = self.levels[SPAN_LEVEL].len();
         // If time has gone back or has wrapped, this asks for a whole lap, which does no harm.
-        let elapsed = now.0.wrapping_sub(std::mem::replace(&mut self.sweep.asked_at, now).0) as usize;
+        let elapsed = now.0.wrapping_sub(self.sweep.asked_at.0) as usize;
+        if elapsed < SWEEP_STEP_MS && self.sweep.owed < lap_ms {
+            return false;
+        }
+        self.sweep.asked_at = now;
         self.sweep.owed = (self.sweep.owed + elapsed.min(lap_ms) * spans).min(lap_ms * spans);
+        self.prefetch_spans((self.sweep.owed / lap_ms).min(SPANS_AHEAD), now);
         while self.sweep.owed >= lap_ms && self.ring_span(self.sweep.next_span, now, most, due) {
             self.sweep.owed -= lap_ms;
             self.sweep.next_span =
                 if self.sweep.next_span + 1 == spans { 0 } else { self.sweep.next_span + 1 };
         }
         self.sweep.owed >= lap_ms
+    }
+
+    /// Prefetches the groups that have a due alarm, in so many of the spans that come next.
+    #[inline]
+    fn prefetch_spans(&self, count: usize, now: ShardTime) {
+        for (span, groups) in
+            self.levels[SPAN_LEVEL].iter().enumerate().skip(self.sweep.next_span).take(count)
+        {
+            let ringing = groups.ringing(now);
+            if ringing == 0 {
+                continue;
+            }
+            // One that is not due is replaced by the first, which costs less than a branch would.
+            (0..FAN).for_each(|child| {
+                prefetch_element(&self.levels[0], span * FAN + child * (ringing >> child & 1) as usize)
+            });
+        }
     }
 
     /// Returns whether it got through the whole span.

@@ -50,6 +50,23 @@ fn a_batch_is_refused_whole_and_the_sound_one_is_still_taken() {
     assert_eq!(story.emitted(), [[7, 1], [7, 2]]);
 }
 
+/// One flipped bit makes a delta seem to be an insertion or a removal, and what follows it then makes no sense.
+#[test]
+fn so_is_one_that_begins_with_a_change_which_could_not_be_taken_back() {
+    let mut story = Story::new(&[1]);
+    story.count(0, 7);
+    story.0.settle();
+    story.emitted();
+    story.0.inject_burst(0, [7u32, 8].map(|key| [key, 0]).iter().map(|it| (Side::Inside, it.as_bytes())));
+    let batch = story.0.in_flight.pop_back().unwrap();
+    for kind in [1u32, 2] {
+        assert_refused(&mut story, &batch, BODY_AT, (kind << 29).as_bytes());
+    }
+    story.0.deliver(&batch);
+    story.0.settle();
+    assert_eq!(story.emitted(), [[7, 2], [8, 1]]);
+}
+
 #[test]
 fn a_record_for_a_new_backup_is_refused_if_its_slot_is_beyond_the_table() {
     let mut story = Story::new(&[1]);
