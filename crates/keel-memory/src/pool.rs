@@ -191,6 +191,29 @@ impl Cache {
         }
     }
 
+    /// The same for whichever of these there are, all of which it takes. It has no branch on which those are.
+    #[inline]
+    pub fn free_all(&mut self, buffers: &mut Vec<Option<Buffer>>) {
+        for some in buffers.chunks_mut(BATCH) {
+            let (mut offsets, mut count) = ([0; BATCH], 0);
+            for place in some {
+                let (pool, offset) = place
+                    .as_ref()
+                    .map_or((std::ptr::null(), 0), |it| (std::ptr::from_ref(it.pool), it.offset()));
+                if !(pool.is_null() | std::ptr::eq(pool, self.pool)) {
+                    std::hint::cold_path();
+                    continue;
+                }
+                std::mem::forget(place.take());
+                offsets[count % BATCH] = offset;
+                count += usize::from(!pool.is_null());
+            }
+            // SAFETY: these were buffers of its pool, and have been forgotten.
+            unsafe { self.free_offsets(&offsets[..count]) };
+        }
+        buffers.clear();
+    }
+
     /// Gives buffers to a driver that keeps its own account of them, and writes [where they are](Buffer::into_offset) to the
     /// front of `offsets`. Returns how many, which is fewer only if the pool has run dry.
     #[inline]

@@ -28,8 +28,10 @@ const FLOW_BITS: u32 = 14;
 const SPARE_BUFFERS: usize = 4096;
 /// The headers for so many verdicts are prefetched together.
 const PREFETCHED: usize = 128;
+/// An owner takes a burst's packets a kind at a time. So a packet may still be answered in turn after one that is this many places behind it.
+const SHUFFLED: usize = 256;
 /// A queue may keep room for so many packets, however few it has.
-const USUAL_ROOM: usize = 256;
+const USUAL_ROOM: usize = 2 * SHUFFLED;
 /// The top byte of a ticket's number is the worker that parked the packet.
 const WORKER_SHIFT: u32 = 56;
 /// Sizes from which packets are parked. With all but the first, those of each flow are counted.
@@ -73,8 +75,10 @@ impl Stragglers {
 
 /// One shard's parked packets.
 struct Queue {
-    /// In the order of their tickets. The next verdict is nearly always the first one's, so this stays short, and in the cache.
-    packets: VecDeque<Parked>,
+    /// In the order of their tickets, with a gap for each that has left. It is kept short, and so in the cache.
+    packets: VecDeque<Option<Parked>>,
+    /// The next packet's. It is made ahead of time, since to copy one that has just been put together would stall.
+    ticket: Ticket,
     /// The number of the first.
     first: u64,
     /// Those that the verdict on a later one has passed over. Most have been dropped by the owner.
@@ -92,21 +96,19 @@ impl Queue {
         (me, shard).hash(&mut hasher);
         let first = (worker as u64) << WORKER_SHIFT | hasher.finish() >> (u64::BITS - WORKER_SHIFT + 1);
         let (packets, passed_over, earlier) = Default::default();
-        Self { packets, first, passed_over, earlier, bytes: 0, buffers: 0 }
+        let ticket =
+            Ticket { node: me.node.0.into(), incarnation: me.incarnation.into(), number: first.into() };
+        Self { packets, ticket, first, passed_over, earlier, bytes: 0, buffers: 0 }
     }
 
-    /// Takes the packet that has this number, and passes over any that are ahead of it.
+    /// Takes the packet that has this number.
     #[inline(always)]
     fn take(&mut self, number: u64) -> Option<Parked> {
         let at = number.wrapping_sub(self.first) as usize;
-        if at >= self.packets.len() {
-            return self.take_straggler(number);
+        match self.packets.get_mut(at) {
+            Some(place) => place.take(),
+            None => self.take_straggler(number),
         }
-        if at > 0 {
-            self.pass_over(at);
-        }
-        self.first += 1;
-        self.packets.pop_front()
     }
 
     #[cold]
@@ -114,16 +116,23 @@ impl Queue {
         self.passed_over.take(number).or_else(|| self.earlier.take(number))
     }
 
-    #[cold]
-    fn pass_over(&mut self, count: usize) {
-        self.passed_over.0.extend((self.first..).zip(self.packets.drain(..count).map(Some)));
-        self.first += count as u64;
+    /// Clears its front of gaps, and of the packets that `are_passed_over` by their numbers and the times when they were parked.
+    #[inline(always)]
+    fn pass_over(&mut self, are_passed_over: impl Fn(u64, Time) -> bool) {
+        while let Some(place) = self
+            .packets
+            .pop_front_if(|place| place.as_ref().is_none_or(|it| are_passed_over(self.first, it.since)))
+        {
+            if place.is_some() {
+                self.passed_over.0.push_back((self.first, place));
+            }
+            self.first += 1;
+        }
     }
 }
 
 /// One worker's parked packets.
 pub(crate) struct Parking {
-    me: Member,
     /// Which of how many workers this is.
     worker: usize,
     workers: usize,
@@ -148,7 +157,6 @@ pub(crate) struct Parking {
 impl Parking {
     pub fn new(me: Member, settings: &Settings) -> Self {
         Self {
-            me,
             worker: settings.worker,
             workers: settings.workers,
             hold: settings.hold,
@@ -183,7 +191,7 @@ impl Parking {
     /// of owner takes. So their verdicts say nothing of those packets, which wait for their own until they are stale.
     pub fn reroute(&mut self, shard: ShardId) {
         let queue = &mut self.queues[shard.index()];
-        queue.pass_over(queue.packets.len());
+        queue.pass_over(|_, _| true);
         queue.earlier.0.extend(queue.passed_over.0.drain(..).filter(|(_, parked)| parked.is_some()));
     }
 
@@ -217,40 +225,40 @@ impl Parking {
         packet.len() >= self.from_len || self.count > 0 && self.of_flows[usize::from(place_of(flow))] > 0
     }
 
-    /// Returns the headers and their ticket, or `None` if the shard has no room. It may take the packet's buffer.
+    /// The ticket that a packet would get, or `None` if the shard has no room for it.
     #[inline(always)]
-    pub fn park(&mut self, now: Time, shard: ShardId, parkable: Parkable<'_, '_>) -> Option<(&[u8], Ticket)> {
-        let Parkable { packet, headers_len, flow } = parkable;
-        let queue = &mut self.queues[shard.index()];
+    pub fn ticket_for(&self, shard: ShardId, packet: &[u8]) -> Option<&Ticket> {
+        let queue = &self.queues[shard.index()];
         let places = queue.packets.len() + queue.passed_over.0.len();
-        if queue.bytes + places * size_of::<Parked>() + packet.len() > self.room {
-            return None;
+        (queue.bytes + places * size_of::<Parked>() + packet.len() <= self.room).then_some(&queue.ticket)
+    }
+
+    /// Keeps a packet under [that ticket](Self::ticket_for). It may take the packet's buffer.
+    #[inline(always)]
+    pub fn park(&mut self, now: Time, shard: ShardId, parkable: Parkable<'_, '_>) {
+        let Parkable { packet, headers_len, flow } = parkable;
+        let (queue, flow) = (&mut self.queues[shard.index()], flow.map(place_of));
+        if let Some(flow) = flow {
+            self.of_flows.resize(1 << FLOW_BITS, 0);
+            self.of_flows[usize::from(flow)] += 1;
         }
-        let stored = if packet.has_buffer() && queue.buffers + self.buffers < self.most_buffers {
-            Stored::InBuffer(packet.take())
+        queue.ticket.number = (queue.ticket.number() + 1).into();
+        self.count += 1;
+        // The place is made first, so that nothing goes by way of the stack.
+        let place = queue.packets.push_back_mut(None);
+        let parked = |packet| Some(Parked { packet, since: now, headers_len: headers_len as u8, flow });
+        if packet.has_buffer() && queue.buffers + self.buffers < self.most_buffers {
+            (queue.bytes, queue.buffers, self.buffers) =
+                (queue.bytes + packet.len(), queue.buffers + 1, self.buffers + 1);
+            *place = parked(Stored::InBuffer(packet.take()));
         } else {
             let mut copy = self.spare.pop().unwrap_or_default();
             copy.clear();
             copy.reserve_exact(packet.len());
             copy.extend_from_slice(packet);
-            Stored::Copied(copy)
-        };
-        let (number, flow) = (queue.first.wrapping_add(queue.packets.len() as u64), flow.map(place_of));
-        let (bytes, buffers) = stored.size();
-        (queue.bytes, queue.buffers) = (queue.bytes + bytes, queue.buffers + buffers);
-        let parked = queue.packets.push_back_mut(Parked {
-            packet: stored,
-            since: now,
-            headers_len: headers_len as u8,
-            flow,
-        });
-        if let Some(flow) = flow {
-            self.of_flows.resize(1 << FLOW_BITS, 0);
-            self.of_flows[usize::from(flow)] += 1;
+            queue.bytes += copy.capacity();
+            *place = parked(Stored::Copied(copy));
         }
-        (self.count, self.buffers) = (self.count + 1, self.buffers + buffers);
-        let (node, incarnation) = (self.me.node.0.into(), self.me.incarnation.into());
-        Some((&parked.packet.bytes()[..headers_len], Ticket { node, incarnation, number: number.into() }))
     }
 
     /// Takes the verdicts off the front of a datagram, and obeys them.
@@ -272,9 +280,16 @@ impl Parking {
                 prefetch_to_write(packet.bytes(), 0);
                 prefetch_to_write(packet.bytes(), usize::from(*headers_len).saturating_sub(1));
             }
-            for (verdict, parked) in found.drain(..) {
-                self.send(now, verdict, parked, tally, &mut way_out, output);
+            // A gate releases many at a time, so verdicts come in runs of one shard.
+            for run in found.chunk_by_mut(|one, next| one.0.shard == next.0.shard) {
+                for (verdict, parked) in &mut *run {
+                    self.vacate(verdict.shard, parked);
+                    self.send(now, verdict, parked, tally, &mut way_out, output);
+                }
+                let (last, parked) = &run[run.len() - 1];
+                self.note_answer(last.shard, last.number, parked.since, tally);
             }
+            found.drain(..).for_each(|(_, parked)| self.recycle(parked.packet));
             self.approved.transmit(output);
             outcome?;
         }
@@ -294,18 +309,23 @@ impl Parking {
             && let Some(verdict @ Verdict { shard, number, .. }) = Verdict::read(datagram)?
         {
             tally.count(Event::VerdictsReceived);
-            let Some(parked) = self.queues.get_mut(shard.index()).and_then(|queue| queue.take(number)) else {
-                self.pass_on(verdict, tally, output);
-                continue;
-            };
-            let is_too_late = |parked_at| parked.since.since(parked_at) > REORDERING;
-            while let Some(unanswered) = self.queues[shard.index()].passed_over.take_oldest_if(is_too_late) {
-                self.discard(shard, unanswered, tally);
+            match self.queues.get_mut(shard.index()).and_then(|queue| queue.take(number)) {
+                Some(parked) => found.push((verdict, parked)),
+                None => self.pass_on(verdict, tally, output),
             }
-            self.vacate(shard, &parked);
-            found.push((verdict, parked));
         }
         Ok(())
+    }
+
+    /// Gives up the packets that are long overdue, now that the one of this `number` has been answered.
+    #[inline(never)]
+    fn note_answer(&mut self, shard: ShardId, number: u64, since: Time, tally: &mut Tally<Event>) {
+        let is_too_late = |parked_at| since.since(parked_at) > REORDERING;
+        self.queues[shard.index()]
+            .pass_over(|oldest, parked_at| oldest + (SHUFFLED as u64) < number || is_too_late(parked_at));
+        while let Some(unanswered) = self.queues[shard.index()].passed_over.take_oldest_if(is_too_late) {
+            self.discard(shard, unanswered, tally);
+        }
     }
 
     /// For a verdict on a packet that another worker parked before its shard moved here, or that has been given up.
@@ -327,18 +347,17 @@ impl Parking {
     fn send(
         &mut self,
         now: Time,
-        verdict: Verdict<'_>,
-        parked: Parked,
+        verdict: &Verdict<'_>,
+        parked: &mut Parked,
         tally: &mut Tally<Event>,
         way_out: &mut WayOut<'_, impl BurstFunction>,
         output: &mut impl Output,
     ) {
         let (headers_len, stale_at) = (parked.headers_len.into(), parked.since + self.hold);
-        let mut packet = parked.packet;
         if now > stale_at {
             tally.count(Event::DropStale);
         } else {
-            let released = verdict.release(&mut packet, headers_len, stale_at);
+            let released = verdict.release(&mut parked.packet, headers_len, stale_at);
             if released.has_buffer() && way_out.fits(&released) {
                 self.approved.push(released);
             } else {
@@ -346,7 +365,6 @@ impl Parking {
                 way_out.transmit(released, tally, output);
             }
         }
-        self.recycle(packet);
     }
 
     /// Gives up every packet that has gone stale.
@@ -355,7 +373,7 @@ impl Parking {
         let is_stale = |parked_at| now.since(parked_at) > hold;
         for shard in (0..self.queues.len()).map(|shard| ShardId(shard as u16)) {
             let queue = &mut self.queues[shard.index()];
-            queue.pass_over(queue.packets.iter().take_while(|parked| is_stale(parked.since)).count());
+            queue.pass_over(|_, parked_at| is_stale(parked_at));
             // A ring goes through all its room, so what a stall has needed would keep it out of the cache.
             if queue.packets.capacity() > USUAL_ROOM.max(16 * queue.packets.len()) {
                 queue.packets.shrink_to(queue.packets.capacity() / 2);
@@ -399,14 +417,14 @@ impl Parking {
 
 impl Hash for Parking {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        for Queue { packets, first, passed_over, earlier, bytes: _, buffers: _ } in &self.queues {
+        for Queue { packets, ticket: _, first, passed_over, earlier, bytes: _, buffers: _ } in &self.queues {
             (first, packets.len()).hash(hasher);
             for (is_earlier, Stragglers(stragglers)) in [(true, earlier), (false, passed_over)] {
                 for (number, parked) in stragglers {
                     parked.iter().for_each(|parked| (is_earlier, number, parked.packet.bytes()).hash(hasher));
                 }
             }
-            packets.iter().for_each(|parked| parked.packet.bytes().hash(hasher));
+            packets.iter().for_each(|place| place.as_ref().map(|parked| parked.packet.bytes()).hash(hasher));
         }
     }
 }

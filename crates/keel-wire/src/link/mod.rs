@@ -158,23 +158,26 @@ impl Link {
     /// Queues a message for one worker of `to`.
     #[inline(always)]
     pub fn send(&mut self, to: Member, worker: WorkerNumber, channel: Channel, head: &[u8], body: &[u8]) {
-        self.send_parts(to, worker, channel, [head, body, &[]]);
+        self.send_parts(to, worker, channel, 1, [head, body, &[]]);
     }
 
-    /// The same for a message that also has a tail.
+    /// The same for bytes in three parts, which are so many `messages`. Several must fit in one datagram.
     #[inline(always)]
     pub fn send_parts(
         &mut self,
         to: Member,
         worker: WorkerNumber,
         channel: Channel,
+        messages: usize,
         [head, body, tail]: [&[u8]; 3],
     ) {
         let peer =
             self.peers.get_mut(to.node.index()).and_then(Option::as_mut).filter(|peer| peer.member == to);
         let Some(peer) = peer else {
-            self.sender.tally.add(Counter::DropUnsentToPeer, usize::from(channel != Channel::Log));
-            return self.sender.tally.count(Counter::MessagesUnsent);
+            self.sender
+                .tally
+                .add(Counter::DropUnsentToPeer, if channel == Channel::Log { 0 } else { messages });
+            return self.sender.tally.add(Counter::MessagesUnsent, messages);
         };
         let (worker, len) = (worker.among(peer.streams.len()), head.len() + body.len() + tail.len());
         let stream = &mut peer.streams[worker];
@@ -187,7 +190,7 @@ impl Link {
             }
             self.sender.begin_datagram(stream);
         }
-        self.sender.account(stream, channel, PACKET + len);
+        self.sender.account(stream, channel, messages * PACKET + len);
         append(&mut stream.train, head, body);
         if !tail.is_empty() {
             append(&mut stream.train, tail, &[]);

@@ -124,7 +124,7 @@ impl Receivers {
         let last_read_at = std::mem::replace(&mut self.read_at, crate::now());
         let mut most = 0;
         for Ring { queue, cache, gauge, burst, .. } in &mut self.rings {
-            burst.drain(..).flatten().for_each(|frame| cache.free(frame));
+            cache.free_all(burst);
             let waiting = queue.receive(cache, &mut self.fresh, READ);
             gauge.show(cache);
             if waiting > 0 {

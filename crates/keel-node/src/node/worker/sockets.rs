@@ -165,7 +165,9 @@ impl Io for Sockets {
 
     fn flush_wire(&mut self) {
         self.egress.flush();
-        self.verdicts.drain(|to, worker, verdict| self.link.send(to, worker, Channel::Verdict, verdict, &[]));
+        self.verdicts.drain(|to, worker, count, all| {
+            self.link.send_parts(to, worker, Channel::Verdict, count, [all, &[], &[]])
+        });
     }
 
     fn send_probe(&mut self, to: Member, worker: usize, payload: &[u8], full_size: bool) {
@@ -194,7 +196,7 @@ impl Output for Sockets {
 
     #[inline(always)]
     fn hand_off_parts(&mut self, to: Member, shard: ShardId, parts: [&[u8]; 3]) {
-        self.link.send_parts(to, self.workers.of(shard), Channel::HandOff, parts);
+        self.link.send_parts(to, self.workers.of(shard), Channel::HandOff, 1, parts);
     }
 
     #[inline(always)]

@@ -74,7 +74,7 @@ impl<'a> Verdict<'a> {
 
     /// Writes the new headers in place of the packet's, which are `replaced` bytes long.
     #[inline(always)]
-    pub fn release(self, packet: &mut Stored, replaced: usize, stale_at: Time) -> Released<'_> {
+    pub fn release<'p>(&self, packet: &'p mut Stored, replaced: usize, stale_at: Time) -> Released<'p> {
         if self.headers.len() == replaced {
             overwrite(packet.bytes_mut(), self.headers);
         } else {
