@@ -25,6 +25,7 @@ With these the same seed passed every check.
 | Bulk runs of the simulator, with rests held through leaps | The hold had been turned off there because seed 7 failed. That was a bug: jumps that add up to 25 days took a held deadline round, and the port rested for weeks. A record that is held for over a day now gets a new deadline |
 | A model of `keel resume-etcd` | [A fork](bugs/etcd-server-returns-while-it-is-said-to-be-off.md) |
 | 6,000 histories of expiry | Nothing. The one breach was seed 4439, which the notes of an ended suspicion had mended |
+| 20,000 of them | Seed 17627. A new owner dates a suspicion from when the shard last served, and so joined it to one that had ended ten seconds before. A partition was then dated from that. It no longer does |
 
 ## The bench's 299 leaks on 48 machines
 That run had 38% loss and 142 outages. The judge sent no late packet to an *address* that had lost packets for half a second, as one lane saw it. But the time goes to a whole shard, and a witness's lane sends an address a packet a second or so.

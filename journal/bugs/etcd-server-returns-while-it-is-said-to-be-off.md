@@ -5,5 +5,5 @@
 - **Cause.** The word hid a server from the others, and did not hold that server back.
 - **Fix.** A guard does not start its member while a report carries a word that names its server. The model then found the same with the command run on a learner, which the old disk does not list. So it runs only on a voter.
 - **Left.** A vouched disk that is put back to the very same position while the command still runs is covered by the word, and can fork etcd. The operator vouches against that, and the model assumes it.
-- **Test.** `an_operator_may_resume_it_from_a_majority_of_disks_…`, which also shows the fork without the fix, and with a wrong word.
+- **Test.** `an_operator_may_resume_it_from_a_majority_of_disks_…`, which also shows the fork without the fix, and with a wrong word. It has three founders and two entries. The longer searches, `so_one_may_while_its_members_change`, were stopped after 15 minutes with no result.
 - **Cost.** Such a server waits until etcd serves, or for the command's minute.

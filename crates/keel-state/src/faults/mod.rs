@@ -170,6 +170,9 @@ impl Faults {
                 self.cuts.len() - 1
             });
             if self.cuts[at].since.is_none() {
+                // A suspicion that ended before the shard stopped is too long ago to be this one, unless it has just been confirmed.
+                let is_another = *cut == Cut::Suspected && !cuts.contains(&Cut::Partition);
+                self.cuts[at].earlier.take_if(|it| is_another && it.is_settled(now));
                 self.cuts[at].since = Some(since);
                 ended.extend((*cut == Cut::Partition).then(|| self.confirm_partition(now)));
             }

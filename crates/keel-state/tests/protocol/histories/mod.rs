@@ -326,3 +326,9 @@ fn random_histories_keep_the_promise() {
 fn so_does_one_with_a_takeover_between_a_suspicion_and_a_later_partition() {
     World::new(4439).play().unwrap();
 }
+
+/// A suspicion that began while the shard had no owner was once joined to one that had ended before that.
+#[test]
+fn so_does_one_with_a_long_stop_between_two_suspicions() {
+    World::new(17_627).play().unwrap();
+}
