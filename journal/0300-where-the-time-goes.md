@@ -60,4 +60,36 @@ Overload control then refused and shed while the workers still idled for 18% of 
 **With `ecmp` the network collapsed, and did not recover.** Its round trips reached 190 ms at the 99th percentile, and 1.7% of bare probes were lost. Nodes failed over for that, which brought more copies. The nodes' probes of their paths sent 230 GB, three times as much as the hand-offs,
 against 53 GB in the first run. The threads other than the workers took from half to all of a core on each node, against 9%.
 
-**The leaks** were far ends let in 2 to 10 s after their flows' timeout. The nodes counted 142 outages of shards, for which rule 9 promises just that. The judge excuses an external address only for the losses that it saw there.
+**The leaks** were far ends let in 2 to 10 s after their flows' timeout. The nodes counted 142 outages of shards, for which rule 9 promises just that. The judge excused an external address only for the losses that it saw there, and a test now shows it convicting a correct NAT for that. That all 299 were such is not shown.
+
+## On worse machines: `5f680cda`
+This has cheap sleepers, the new overload control, pooled failovers, the first bounds on probes, and the first half of the new packet path. The 48 machines were others, and their hosts were overcommitted: 0.7 of a core was stolen from each on average, and over two from seven of them.
+The bare network's round trip was 36 ms at the 99th percentile before any load. So **these figures cannot be set beside the first table**, and `dbe260c5` ran next on the same machines, without the stage timer.
+
+| `direct`, pace 1 | Delivered, M packets/s | Lost | Flows refused | Longest loss, ms | Failovers with no fault | Probes, GB | Log, GB | The judge |
+|---|---|---|---|---|---|---|---|---|
+| `dbe260c5` | 40.2 | 16% | 44% | 11,308 | 323 | 323 | 155 | 2,042 leaked by its old judge, and 15 flows unjudged |
+| `5f680cda` | 55.3 | 4.7% | 14% | 6,723 | 123 | 145 | 117 | No breach, but 11,245 flows unjudged: a shard could not be listed in time |
+
+Neither is near passing. A packet took 13.6 ms, and the slowest 1% over 172.
+
+| Phase | Machines | Half, ms | 90% | Last | Computing | of it copying | System calls | Idle | Waiting for a CPU | Control | etcd | Disk | Stolen | The last one |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| No fault: a packet's cost | 48 | 775 ns | 977 ns | 1115 ns | 33% | 0% | 16% | 51% | 12% | 11% | 1% | 0% | 72% | n6: 1.28 M packets/s |
+| `kill n39`: suspect | 11 | 150 | 150 | 151 | 35% | 0% | 15% | 50% | 13% | 19% | 3% | 2% | 84% | n6: 0 records, 27% idle, 910 ms stolen, round trip 19.5 and 264 ms |
+| `kill n39`: confirm | 11 | 158 | 171 | 191 | 42% | 0% | 17% | 42% | 12% | 28% | 6% | 4% | 63% | n6: 0 records, 14% idle, 400 ms stolen, round trip 19.5 and 264 ms |
+| `kill n39`: rewrite the map, and serve | 11 | 216 | 276 | 376 | 42% | 0% | 18% | 41% | 14% | 26% | 4% | 3% | 67% | n6: 0 records, 12% idle, 670 ms stolen, round trip 19.5 and 264 ms |
+| `kill n39`: copy | 11 | 1,501 | 4,205 | 4,777 | 37% | 0% | 16% | 46% | 12% | 16% | 2% | 0% | 61% | n6: 205,499 records, 20% idle, 11280 ms stolen, round trip 19.5 and 264 ms |
+| `restart n39`: last copy | 33 | 11,047 | 19,979 | 19,997 | 38% | 0% | 17% | 45% | 12% | 13% | 1% | 0% | 72% | n32: 485,293 records, 43% idle, 22340 ms stolen, round trip 7.3 and 92 ms |
+| `pause n12`: suspect | 11 | 150 | 151 | 151 | 47% | 1% | 17% | 36% | 16% | 28% | 3% | 3% | 93% | n46: 23,159 records, 31% idle, 40 ms stolen, round trip 6.5 and 88 ms |
+| `pause n12`: confirm | 11 | 162 | 207 | 267 | 45% | 1% | 19% | 36% | 15% | 25% | 2% | 2% | 102% | n25: 0 records, 21% idle, 400 ms stolen, round trip 12.0 and 178 ms |
+| `pause n12`: rewrite the map, and serve | 11 | 211 | 310 | 328 | 46% | 1% | 19% | 34% | 15% | 24% | 2% | 1% | 96% | n25: 0 records, 16% idle, 560 ms stolen, round trip 12.0 and 178 ms |
+| `pause n12`: copy | 11 | 4,792 | 7,073 | 42,609 | 48% | 1% | 21% | 31% | 14% | 30% | 2% | 2% | 97% | n25: 32,962 records, 48% idle, 126180 ms stolen, round trip 12.0 and 178 ms |
+| `resume n12`: last copy | 47 | 24,733 | 24,991 | 24,994 | 42% | 1% | 20% | 37% | 14% | 26% | 2% | 2% | 72% | n18: 957,558 records, 32% idle, 23650 ms stolen, round trip 5.6 and 87 ms |
+
+- **The last machine of each step was a starved one**: n6 and n25 each had over two cores stolen. So the tail is a slower machine, and no longer more work.
+- **Sleepers no longer cost CPU**, though 64 million gave way.
+- **Stalls feed on each other.** A stalled machine is failed over, its copies and everyone's probes fill the tunnels, and those stall others. Machines that send 40 MB/s when calm peaked at 300 to 400. Probes alone were more than the log.
+- **Flows were refused for room, and not for time.** 418 outages of shards gave 85 million records a whole timeout again, and 47 million packets then found their table full.
+
+Six zones were then lost and restarted in turn, at a quarter of the load (`scripts/scale-workload zones`, `--scale 0.25`), with no breach and no unjudged flow. The longest loss for each zone was 380, 457, 407, 3,737, 333 and 597 ms, of which the failure timeout is 150. There were 85 failovers with no fault.
