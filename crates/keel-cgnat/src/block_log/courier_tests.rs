@@ -21,6 +21,7 @@ const LONG: Duration = Duration::from_secs(120);
 struct View {
     contacts: Arc<Mutex<Contacts>>,
     confirm: mpsc::Sender<Entry>,
+    needs_room: bool,
 }
 
 impl Host for View {
@@ -32,6 +33,10 @@ impl Host for View {
 
     fn plan(&self) -> Arc<Plan> {
         plan()
+    }
+
+    async fn needs_room(&self) -> bool {
+        self.needs_room
     }
 
     async fn contacts(&self) -> Option<Contacts> {
@@ -75,7 +80,11 @@ fn nodes<const N: usize>(root: &Scratch) -> [Node; N] {
         });
         mailboxes[me].set(mail).unwrap();
         let ((confirm, confirmed), (report, queue)) = (mpsc::channel(), mpsc::sync_channel(QUEUE));
-        let view = View { contacts: Arc::new(Mutex::new(contacts(&members()[..N], me, &[]))), confirm };
+        let view = View {
+            contacts: Arc::new(Mutex::new(contacts(&members()[..N], me, &[]))),
+            confirm,
+            needs_room: false,
+        };
         let disk =
             LocalDisk::new(Files::at(root.path().join(me.to_string()), plan()), None, Troubles::default());
         let troubles = Troubles::default();
@@ -223,7 +232,11 @@ fn a_peer_that_is_slow_to_keep_events_is_left_for_another() {
             messages.into_iter().for_each(|message| _ = mail.try_send((to, message)));
         }
     });
-    let view = View { contacts: Arc::new(Mutex::new(contacts(&nodes, 0, &[]))), confirm: mpsc::channel().0 };
+    let view = View {
+        contacts: Arc::new(Mutex::new(contacts(&nodes, 0, &[]))),
+        confirm: mpsc::channel().0,
+        needs_room: false,
+    };
     let disk = LocalDisk::new(Files::at(root.path().to_owned(), plan()), None, Troubles::default());
     let stand_in = StandIn::new(courier.clone(), None, &disk, Troubles::default());
     let (mut calls, mut asked) = (BTreeSet::new(), BTreeSet::new());
@@ -249,6 +262,7 @@ fn a_peer_that_is_slow_to_keep_events_is_left_for_another() {
 fn events_that_nobody_can_deliver_leave_their_shard_and_outlast_the_loss_of_either_node() {
     let root = Scratch::new();
     let [mut node, _peer] = two_nodes(&root);
+    node.view.needs_room = true;
     node.export_to("127.0.0.1:1".to_owned());
     node.report_until_confirmed(event(1));
     for Node { disk, .. } in two_nodes(&root) {
@@ -259,7 +273,7 @@ fn events_that_nobody_can_deliver_leave_their_shard_and_outlast_the_loss_of_eith
 
 /// Has the first node put two events among the arrears, and returns how many events each then has.
 fn defer(nodes: &[Node; 3]) -> [usize; 3] {
-    let view = nodes[0].view.clone();
+    let view = View { needs_room: true, ..nodes[0].view.clone() };
     // A stall of this machine can fail a try.
     let is_deferred =
         |_| runtime().block_on(nodes[0].stand_in.lend(&view, vec![event(1), event(2)], 9)).len() == 2;

@@ -95,6 +95,10 @@ impl Host for View {
         plan()
     }
 
+    async fn needs_room(&self) -> bool {
+        false
+    }
+
     async fn contacts(&self) -> Option<Contacts> {
         self.0.lock().unwrap().clone()
     }

@@ -28,6 +28,9 @@ pub(crate) trait Host: Clone + Send + 'static {
     /// The newest plan.
     fn plan(&self) -> Arc<Plan>;
 
+    /// Whether events that wait for the collector are to go to the disks, since a shard needs their room.
+    async fn needs_room(&self) -> bool;
+
     /// `None` if the node is too busy to say.
     async fn contacts(&self) -> Option<Contacts>;
 }

@@ -9,11 +9,14 @@ use keel_functions::{Layout, Middlebox, Plan, Sinks, State};
 use keel_node::node::Handle;
 use keel_state::{ShardId, Standing};
 
+use super::questions;
 use crate::block_log::{CHECKPOINT_EVERY, Contacts, Entry, FlowEntry, FlowHost, Host, ON_DISK_SINCE};
 use crate::plan::within;
 
 /// Leaves the worker time for its packets. It also bounds the flows that one worker can log in a second.
 const BETWEEN_CONFIRMATIONS: Duration = Duration::from_millis(1);
+/// Of a shard's backlog. Up to this much, events wait in memory, from where the collector gets them only once.
+const DEFER_FROM: f64 = 0.25;
 
 #[derive(Clone)]
 pub(super) struct LogHost<L> {
@@ -91,6 +94,11 @@ impl<L: Layout> Host for LogHost<L> {
 
     fn plan(&self) -> Arc<Plan> {
         within(&*self.node.plan()).clone()
+    }
+
+    async fn needs_room(&self) -> bool {
+        let shards = questions::usage::<L>(&self.node).await.unwrap_or_default().0;
+        shards.iter().any(|(usage, _)| usage.backlog >= DEFER_FROM)
     }
 
     async fn contacts(&self) -> Option<Contacts> {

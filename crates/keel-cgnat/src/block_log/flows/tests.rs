@@ -39,6 +39,10 @@ impl Host for View {
         plan()
     }
 
+    async fn needs_room(&self) -> bool {
+        false
+    }
+
     async fn contacts(&self) -> Option<Contacts> {
         self.contacts.lock().unwrap().clone()
     }
