@@ -14,8 +14,9 @@ use keel_node::function::{self, Plan as _};
 use keel_packet::ipv6::LEAST_MTU;
 use keel_seal::KeyRing;
 
-pub use crate::plan::{Bgp, Blackhole, Floods};
+pub use crate::plan::{Bgp, Blackhole, Floods, Radius, RadiusClient};
 use crate::plan::{NodePlan, lacks_of};
+use crate::template::Templates;
 
 /// The sections as they are written.
 #[derive(serde::Deserialize)]
@@ -37,6 +38,7 @@ pub struct NatSections {
     bgp: Option<Bgp>,
     #[serde(default)]
     floods: Floods,
+    radius: Option<Radius>,
 }
 
 impl Sections for NatSections {
@@ -44,7 +46,19 @@ impl Sections for NatSections {
         self,
         &Site { cluster, wire, hand_off_mtu, folder, .. }: &Site<'_>,
     ) -> Result<Arc<dyn function::Plan>> {
-        let Self { subscribers, flows, timeouts, nat, firewall, mut path, mut log, ipv6, bgp, floods } = self;
+        let Self {
+            subscribers,
+            flows,
+            timeouts,
+            nat,
+            firewall,
+            mut path,
+            mut log,
+            ipv6,
+            bgp,
+            floods,
+            radius,
+        } = self;
         bgp.iter().try_for_each(Bgp::check)?;
         ensure!(
             log.directory.as_ref().is_none_or(|directory| !directory.as_os_str().is_empty()),
@@ -65,6 +79,18 @@ impl Sections for NatSections {
                 "`floods.blackhole.routes_file` is the same as `bgp.routes_file`; name another file"
             );
         }
+        let radius = radius.map(|it| it.checked(folder)).transpose()?;
+        ensure!(
+            radius.is_none() || log.directory.is_some(),
+            "`[radius]` keeps its messages in the log, and there is no `log.directory`; set that on every node"
+        );
+        for (index, realm) in radius.iter().flat_map(|it| &it.clients).map(|it| it.realm).enumerate() {
+            ensure!(
+                realm.is_none_or(|id| wire.inside.realms && wire.realm_numbers().contains(id)),
+                "`radius.clients[{index}].realm` is no realm that `wire.inside` can carry; correct it, or leave it out"
+            );
+        }
+        log.templates.iter().try_for_each(|it| Templates::new(it).map(drop))?;
         check_ipv6(ipv6.is_some(), wire, cluster.mtu, hand_off_mtu)?;
         check_realms(&subscribers, wire)?;
         let fits_hand_off = PathSettings::USUAL_MTU.min(hand_off_mtu);
@@ -94,7 +120,7 @@ impl Sections for NatSections {
         }
         let mut plan = NodePlan::new(plan, log, bgp);
         (plan.takes_realms, plan.wire_lacks) = (wire.inside.realms, lacks_of(wire));
-        plan.floods = floods;
+        (plan.floods, plan.radius) = (floods, radius);
         policy::check_length(plan.policy(), "`firewall.rules` and the other lists")
             .map_err(|error| anyhow!("{error}; join their prefixes"))?;
         Ok(Arc::new(plan))
@@ -160,6 +186,8 @@ pub struct Config {
     pub bgp: Option<Bgp>,
     /// What it does about floods from outside.
     pub floods: Floods,
+    /// Present if it takes accounting messages.
+    pub radius: Option<Radius>,
 }
 
 impl Config {
@@ -184,8 +212,15 @@ impl Config {
     }
 
     pub(crate) fn of(common: keel_node::config::Config) -> Self {
-        let NodePlan { plan, log, bgp, floods, .. } = common.plan.downcast();
-        Self { plan: plan.clone(), log: log.clone(), bgp: bgp.clone(), floods: floods.clone(), common }
+        let NodePlan { plan, log, bgp, floods, radius, .. } = common.plan.downcast();
+        Self {
+            plan: plan.clone(),
+            log: log.clone(),
+            bgp: bgp.clone(),
+            floods: floods.clone(),
+            radius: radius.clone(),
+            common,
+        }
     }
 }
 

@@ -8,7 +8,7 @@
 //! | `admin` | Its requests to nodes |
 //! | `block_log` · `steering` | Who held each block of ports · routes to the shards' owners |
 //! | `config` · `service` | Its sections of the configuration · what a worker runs |
-//! | `plan` | Its settings and its records, as the runtime sees them |
+//! | `plan` · `template` | Its settings and its records, as the runtime sees them · the operator's text for syslog |
 
 // These panic on a closed pipe. Use `output::say!` and `output::complain`.
 #![cfg_attr(not(test), deny(clippy::print_stdout, clippy::print_stderr))]
@@ -22,6 +22,7 @@ mod node;
 mod plan;
 mod service;
 pub mod steering;
+mod template;
 
 use keel_node::{now, output, process, router_filter};
 

@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Census, Location, Measure, Request, Response, ShardCounts, Weight};
 use crate::block_log::{
-    Count, Excerpt, Located, NO_LOG, Present, Search, Subject, Tally, folder_name, medians, read_calendar,
+    Count, Excerpt, FindReports, Found, Located, NO_LOG, Present, Search, Subject, Tally, folder_name,
+    medians, read_calendar,
 };
 use crate::config::Config;
 use crate::output::say;
@@ -178,6 +179,14 @@ impl Client {
             });
         let silent = silent.await;
         (excerpts, silent)
+    }
+
+    /// The reports of accounts on every disk that answers. One that does not is as a message that is missing.
+    pub(crate) async fn reports(&self, summary: &Summary, request: &FindReports) -> Found {
+        let mut found = Found::default();
+        let take = |_, answer: Result<Found, String>| Some(answer.map(|it| found.merge(it)));
+        self.search_files(summary, SEARCH_PATIENCE, || vec![request.clone()], take).await;
+        found
     }
 
     /// Adds to the excerpt of each shard how many shards there were, where it has a log that has ended and that says so.

@@ -41,3 +41,19 @@ impl FunctionRequest for Holds {
     const TOPIC: u8 = 10;
     type Response = ();
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn format_sample() {
+        keel_samples::check("floods", |format| match format.runtime {
+            ..16 => String::new(),
+            _ => {
+                keel_samples::message::<(WorstAddresses, FloodReport)>("WorstAddresses")
+                    + &keel_samples::message::<Holds>("Holds")
+            }
+        });
+    }
+}

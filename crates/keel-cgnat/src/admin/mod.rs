@@ -3,6 +3,7 @@
 mod client;
 mod floods;
 mod messages;
+mod sessions;
 
 pub use keel_node::admin::Summary;
 
@@ -11,5 +12,6 @@ pub(crate) use self::floods::{FloodReport, Hold, Holds, WorstAddresses};
 pub(crate) use self::messages::{
     Census, Location, Measure, Probe, Prospect, Request, Response, ShardCounts, Weight,
 };
+pub(crate) use self::sessions::{Notice, Notices};
 pub use crate::block_log::{Block, Search, Subject};
 pub use crate::plan::Filter;

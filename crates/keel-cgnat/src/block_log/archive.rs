@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use keel_state::ShardId;
 
 use super::directory::{Directory, FLOWS, hour_of_folder};
-use super::{Answer, Excerpt, Located, Search, Subject, Survey};
+use super::{Answer, Excerpt, FindReports, Found, Located, Search, Subject, Survey};
 
 /// The files of any number of nodes, of any number of clusters.
 pub struct Archive {
@@ -62,6 +62,13 @@ impl Archive {
             excerpt.merge(files.search(search, times)?);
         }
         Ok(excerpt)
+    }
+
+    /// The reports of accounts in all of them. A folder that cannot be read is as a message that is missing.
+    pub(crate) fn reports(&self, request: &FindReports) -> Found {
+        let mut found = Found::default();
+        self.nodes.iter().flat_map(|files| request.answer(files)).for_each(|it| found.merge(it));
+        found
     }
 
     /// What all shards' files say of a subscriber at `now_ms`, and which of them are damaged. `shards` is the operator's word.

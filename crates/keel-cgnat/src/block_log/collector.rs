@@ -7,7 +7,7 @@ use keel_cluster::Registration;
 use keel_functions::{CollectorProtocol, Sinks};
 
 use super::delivery::Deliveries;
-use super::format::Format;
+use super::format::{Connection, Format};
 use super::ipfix::{Dialect, RECORDS_IN_MESSAGE, Session};
 use super::link::{Link, Watcher};
 use super::replay::Replay;
@@ -15,13 +15,11 @@ use super::sink::events_of;
 use super::spool::Spool;
 use super::stand_in::StandIn;
 use super::syslog::Syslog;
-use super::transport::{Tcp, Transport, Udp};
+use super::transport::{Tcp, Udp};
 use super::troubles::COLLECTOR;
 use super::{Entry, Host, LocalDisk, QUEUE, Troubles, gather, latest, runtime};
 use crate::config::Config;
 use crate::process::calendar_ms;
-
-pub(crate) type Connection = (Box<dyn Transport>, Box<dyn Format>);
 
 /// Finds another way for the first of some entries, and returns those.
 type Lend<'a> = &'a dyn Fn(Vec<Entry>) -> Vec<Entry>;
@@ -60,10 +58,9 @@ pub(crate) fn connect(collector: &str, config: &Config, domain: u32) -> Result<C
         CollectorProtocol::IpfixUdp => (Udp::connect(collector)?, session(Dialect::IpfixDatagrams)),
         CollectorProtocol::Netflow9Udp => (Udp::connect(collector)?, session(Dialect::Netflow9)),
         CollectorProtocol::SyslogTcp | CollectorProtocol::SyslogTls => {
-            let (cluster, node) = (config.cluster.name.clone(), config.node.name.clone());
-            let syslog = Syslog { plan: config.plan.clone(), cluster, node };
-            (Tcp::connect(collector, config.log.tls.as_ref())?, Box::new(syslog))
+            (Tcp::connect(collector, config.log.tls.as_ref())?, Box::new(Syslog::of(config)?))
         }
+        CollectorProtocol::SyslogUdp => (Udp::connect(collector)?, Box::new(Syslog::of(config)?)),
     })
 }
 

@@ -2,10 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use flate2::read::MultiGzDecoder;
 use jiff::Timestamp;
 use keel_functions::{BlockEvent, RENEWAL};
 use keel_state::ShardId;
@@ -19,6 +20,8 @@ use super::{Excerpt, Search, timestamp};
 pub(super) const STEPS: u64 = u64::MAX;
 /// The folder of [the log of flows](super::flows), which no search reads.
 pub(super) const FLOWS: &str = "flows";
+/// Stand for the files of [accounts](super::accounts) where a shard is expected. No cluster has so many.
+pub(super) const ACCOUNT_FILES: Range<u16> = 0xff00..0xff10;
 /// It goes on to the first checkpoint that is an hour later, since a block's next event proves who had it whatever else
 /// is missing. If the disks were down that checkpoint comes late, and this is the limit.
 const LOOK_AHEAD_MS: u64 = 24 * HOUR_MS;
@@ -80,8 +83,7 @@ impl Directory {
     fn scan(&self, path: &Path, add: impl Fn(&[u8], &mut Excerpt) -> bool + Send + 'static) -> Excerpt {
         let read = move |path: &Path, progress: Progress| {
             let mut excerpt = Excerpt::default();
-            let outcome =
-                File::open(path).and_then(|file| scan(progress.of(file), |it| add(it, &mut excerpt)));
+            let outcome = open(path).and_then(|file| scan(progress.of(file), |it| add(it, &mut excerpt)));
             Ok((excerpt, outcome))
         };
         let (mut excerpt, outcome) =
@@ -100,7 +102,10 @@ impl Directory {
     }
 
     pub(super) fn path(&self, hour: u64, shard: ShardId) -> PathBuf {
-        self.folder(hour).join(format!("shard-{shard}.jsonl"))
+        self.folder(hour).join(match ACCOUNT_FILES.contains(&shard.0) {
+            true => format!("accounts-{}.jsonl", shard.0 - ACCOUNT_FILES.start),
+            false => format!("shard-{shard}.jsonl"),
+        })
     }
 
     pub(super) fn folder(&self, hour: u64) -> PathBuf {
@@ -120,6 +125,28 @@ pub(super) fn hour_of_folder(name: &str) -> Option<u64> {
 
 pub(super) fn shard_of_file(name: &str) -> Option<ShardId> {
     name.strip_prefix("shard-")?.strip_suffix(".jsonl")?.parse().ok().map(ShardId)
+}
+
+/// The same for any file that the scrub keeps on two disks.
+pub(super) fn number_of_file(name: &str) -> Option<ShardId> {
+    let of_accounts = || name.strip_prefix("accounts-")?.strip_suffix(".jsonl")?.parse().ok();
+    shard_of_file(name).or_else(|| ACCOUNT_FILES.clone().nth(of_accounts()?).map(ShardId))
+}
+
+/// What `gzip` makes of a file.
+pub(super) fn packed(path: &Path) -> PathBuf {
+    path.with_added_extension("gz")
+}
+
+/// A file's lines, for a search. If it has been [`packed`], those come first, since the scrub may have added others beside it.
+pub(super) fn open(path: &Path) -> io::Result<Box<dyn Read>> {
+    let is_absent = |error: &io::Error| error.kind() == ErrorKind::NotFound;
+    Ok(match (File::open(packed(path)).map(MultiGzDecoder::new), File::open(path)) {
+        (Ok(packed), Ok(plain)) => Box::new(packed.chain(plain)),
+        (Ok(packed), Err(error)) if is_absent(&error) => Box::new(packed),
+        (Err(error), plain) if is_absent(&error) => Box::new(plain?),
+        (Err(error), _) | (_, Err(error)) => return Err(error),
+    })
 }
 
 pub(crate) fn folder_name(hour: u64) -> String {

@@ -87,6 +87,11 @@ impl Files {
             }
             by_file.entry(file_of(&(shard, entry))).or_default().extend(line);
         }
+        self.append_each(by_file)
+    }
+
+    /// The same for whole lines, by hour and shard.
+    pub(super) fn append_each(&self, by_file: BTreeMap<(u64, ShardId), Vec<u8>>) -> Result<()> {
         let mut files = by_file.into_iter();
         while files.len() > 0 {
             thread::scope(|scope| {

@@ -11,7 +11,7 @@ use keel_functions::{BlockEvent, FlowEvent, Happening, LogEntry, OpenedFlow, Pla
 use keel_node::admin::Credentials;
 use keel_state::{Member, NodeId, ShardId, Side};
 
-use super::collector::Connection;
+use super::format::Connection;
 use super::format::Format;
 use super::ipfix::{Dialect, Session};
 use super::transport::Tcp;

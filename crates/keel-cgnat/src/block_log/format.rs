@@ -2,6 +2,11 @@
 
 use keel_functions::{BlockEvent, OpenedFlow};
 
+use super::report::Report;
+use super::transport::Transport;
+
+pub(crate) type Connection = (Box<dyn Transport>, Box<dyn Format>);
+
 /// Makes the messages of one connection.
 pub(crate) trait Format: Send {
     /// A message with no event in it. It opens the connection, and is sent again whenever an acknowledgement is needed.
@@ -12,4 +17,7 @@ pub(crate) trait Format: Send {
 
     /// The same for flows.
     fn flows(&mut self, now_ms: u64, flows: &[OpenedFlow]) -> Vec<Vec<u8>>;
+
+    /// And for accounts.
+    fn accounts(&mut self, now_ms: u64, reports: &[Report]) -> Vec<Vec<u8>>;
 }

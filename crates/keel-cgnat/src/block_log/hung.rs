@@ -20,6 +20,7 @@ const MOST_THREADS: usize = 256;
 pub(super) struct Hung(Arc<Mutex<Vec<Weak<PathBuf>>>>);
 
 /// Tells the thread that waits that the work goes on.
+#[derive(Clone)]
 pub(super) struct Progress(SyncSender<()>);
 
 impl Hung {

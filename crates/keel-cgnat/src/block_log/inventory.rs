@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::block_log::Files;
-use crate::block_log::directory::{hour_of_folder, shard_of_file};
+use crate::block_log::directory::{hour_of_folder, number_of_file};
 use crate::block_log::files::oldest_hour;
 use crate::block_log::hung::Progress;
 
@@ -132,7 +132,7 @@ impl Hour {
         let (mut lengths, mut stamp) = (BTreeMap::new(), 0);
         for file in fs::read_dir(folder)? {
             let file = file?;
-            let Some(shard) = file.file_name().to_str().and_then(shard_of_file) else { continue };
+            let Some(shard) = file.file_name().to_str().and_then(number_of_file) else { continue };
             let about = fs::metadata(file.path())?;
             let numbers = [shard.0.into(), about.len(), about.mtime() as u64, about.mtime_nsec() as u64];
             stamp ^= digest(numbers.map(u64::to_le_bytes).as_flattened());

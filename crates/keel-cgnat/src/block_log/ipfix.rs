@@ -3,10 +3,11 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use keel_functions::{BlockEvent, Happening, OpenedFlow, Plan, Realm};
+use keel_functions::{BlockEvent, Happening, OpenedFlow, Plan, Realm, SubscriberName};
 
 use super::flow_fields;
 use super::format::Format;
+use super::{Report, Status};
 
 pub(super) const RECORDS_IN_MESSAGE: usize = 2048;
 /// What the length in an IPFIX header can say.
@@ -17,6 +18,10 @@ const LONGEST_DATAGRAM: usize = 1232;
 const LONGEST_HEADER: usize = 20;
 const IPFIX_HEADER_LEN: usize = 16;
 const SET_HEADER_LEN: usize = 4;
+/// Every record begins with its time.
+const TIME_LEN: usize = 8;
+/// As the length of a field, which each record then gives.
+const VARIABLE: u16 = u16::MAX;
 
 /// The layout of the records for one family of subscribers.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,27 +41,30 @@ impl Template {
     const REALM: Self =
         Self { id: 258, fields: &[[323, 8], [230, 1], [8, 4], [234, 4], [225, 4], [361, 2], [362, 2]] };
 
+    /// For each family: observationTimeMilliseconds, firewallEvent, the subscriber as above, and userName.
+    const ACCOUNTS: [Self; 3] = [
+        Self { id: 320, fields: &[[323, 8], [233, 1], [8, 4], [371, VARIABLE]] },
+        Self { id: 321, fields: &[[323, 8], [233, 1], [27, 16], [29, 1], [371, VARIABLE]] },
+        Self { id: 322, fields: &[[323, 8], [233, 1], [8, 4], [234, 4], [371, VARIABLE]] },
+    ];
+
     fn of(event: &BlockEvent) -> Self {
-        match event.subscriber.network() {
-            network if network.addr().is_ipv4() => Self::IPV4,
-            network if Realm::behind(network).is_some() => Self::REALM,
-            _ => Self::IPV6,
-        }
+        [Self::IPV4, Self::IPV6, Self::REALM][family_of(event.subscriber)]
     }
 
     fn record_len(self) -> usize {
         self.fields.iter().map(|&[_, len]| usize::from(len)).sum()
     }
 
-    fn definition(self) -> Vec<u8> {
-        words(
-            [self.id, word(self.fields.len())].into_iter().chain(self.fields.as_flattened().iter().copied()),
-        )
+    fn definition(self, dialect: Dialect) -> Vec<u8> {
+        let fields = [self.fields, dialect.further_times()].concat();
+        words([self.id, word(fields.len())].into_iter().chain(fields.into_flattened()))
     }
 
     /// How many records fit in a message of `len` bytes after the definition.
-    fn records_in(self, len: usize) -> usize {
-        (len - LONGEST_HEADER - 2 * SET_HEADER_LEN - self.definition().len()) / self.record_len()
+    fn records_in(self, len: usize, dialect: Dialect) -> usize {
+        (len - LONGEST_HEADER - 2 * SET_HEADER_LEN - self.definition(dialect).len())
+            / (self.record_len() + TIME_LEN * dialect.further_times().len())
     }
 }
 
@@ -67,6 +75,13 @@ pub(super) enum Dialect {
     IpfixDatagrams,
     /// nfdump 1.7.1 keeps a block's ports only from this.
     Netflow9,
+}
+
+impl Dialect {
+    /// Fields at the end of each record that repeat its time. `nfdump -t` goes only by flowStartMilliseconds and flowEndMilliseconds.
+    fn further_times(self) -> &'static [[u16; 2]] {
+        if self == Self::Netflow9 { &[[152, TIME_LEN as u16], [153, TIME_LEN as u16]] } else { &[] }
+    }
 }
 
 /// The messages of one connection.
@@ -91,7 +106,8 @@ impl Format for Session {
         for run in events.chunk_by(|one, next| Template::of(one) == Template::of(next)) {
             let template = Template::of(&run[0]);
             let records: Vec<u8> = run.iter().filter_map(|event| self.record(event)).flatten().collect();
-            let most = template.records_in(if is_datagram { LONGEST_DATAGRAM } else { LONGEST_MESSAGE });
+            let most = template
+                .records_in(if is_datagram { LONGEST_DATAGRAM } else { LONGEST_MESSAGE }, self.dialect);
             // The event may be of a policy that has other families than the one that the connection opened with.
             let defined = (is_datagram || template != Template::IPV4).then_some(template);
             let chunks = records.chunks(most * template.record_len());
@@ -106,8 +122,18 @@ impl Format for Session {
         let mut messages = Vec::new();
         for (id, fields) in flow_fields::TEMPLATES {
             let (template, records) = (Template { id, fields }, flow_fields::records(id, fields, flows));
-            let chunks = records.chunks(template.records_in(LONGEST_DATAGRAM) * template.record_len());
+            let chunks =
+                records.chunks(template.records_in(LONGEST_DATAGRAM, self.dialect) * template.record_len());
             messages.extend(chunks.map(|records| self.message(now_ms, &[template], template, records)));
+        }
+        if self.dialect == Dialect::IpfixStream { vec![messages.concat()] } else { messages }
+    }
+
+    /// Each has a message of its own, with its template. NetFlow has no text of variable length, and so gets none.
+    fn accounts(&mut self, now_ms: u64, reports: &[Report]) -> Vec<Vec<u8>> {
+        let (is_netflow, mut messages) = (self.dialect == Dialect::Netflow9, Vec::new());
+        for (template, record) in reports.iter().filter(|_| !is_netflow).filter_map(account_record) {
+            messages.push(self.counted_message(now_ms, &[template], template.id, &record, 1));
         }
         if self.dialect == Dialect::IpfixStream { vec![messages.concat()] } else { messages }
     }
@@ -125,12 +151,7 @@ impl Session {
             Happening::Held => return None,
         };
         let ports = self.plan.logged_block_around(event.block.port())?.map(u16::to_be_bytes);
-        let (network, address) = (event.subscriber.network(), event.block.ip().octets());
-        let subscriber = match (network.addr(), Realm::behind(network)) {
-            (_, Some((number, own))) => [own.addr().octets(), number.to_be_bytes()].concat(),
-            (IpAddr::V4(address), _) => address.octets().to_vec(),
-            (IpAddr::V6(first), _) => [&first.octets()[..], &[network.prefix_len()]].concat(),
-        };
+        let (subscriber, address) = (subscriber_fields(event.subscriber), event.block.ip().octets());
         Some(
             [&event.time_ms.to_be_bytes()[..], &[nat_event], &subscriber, &address, ports.as_flattened()]
                 .concat(),
@@ -138,7 +159,22 @@ impl Session {
     }
 
     fn message(&mut self, now_ms: u64, defined: &[Template], template: Template, records: &[u8]) -> Vec<u8> {
-        let (is_netflow, count) = (self.dialect == Dialect::Netflow9, records.len() / template.record_len());
+        let (records, times) = (records.chunks(template.record_len()), self.dialect.further_times().len());
+        let bytes = Vec::from_iter(
+            records.clone().flat_map(|it| it.iter().copied().chain(it[..TIME_LEN].repeat(times))),
+        );
+        self.counted_message(now_ms, defined, template.id, &bytes, records.len())
+    }
+
+    fn counted_message(
+        &mut self,
+        now_ms: u64,
+        defined: &[Template],
+        id: u16,
+        records: &[u8],
+        count: usize,
+    ) -> Vec<u8> {
+        let is_netflow = self.dialect == Dialect::Netflow9;
         let mut sets = Vec::new();
         let mut add_set = |id: u16, contents: &[u8]| {
             let len = (SET_HEADER_LEN + contents.len()).next_multiple_of(if is_netflow { 4 } else { 1 });
@@ -149,11 +185,11 @@ impl Session {
         if !defined.is_empty() {
             add_set(
                 if is_netflow { 0 } else { 2 },
-                &Vec::from_iter(defined.iter().flat_map(|it| it.definition())),
+                &Vec::from_iter(defined.iter().flat_map(|it| it.definition(self.dialect))),
             );
         }
         if count > 0 {
-            add_set(template.id, records);
+            add_set(id, records);
         }
         let (start, step) = match is_netflow {
             // The version, the records of both kinds, and an uptime, which no field is relative to.
@@ -163,6 +199,42 @@ impl Session {
         let numbers = [(now_ms / 1000) as u32, self.sequence, self.domain].map(u32::to_be_bytes);
         self.sequence = self.sequence.wrapping_add(step);
         [&start, numbers.as_flattened(), &sets].concat()
+    }
+}
+
+fn subscriber_fields(subscriber: SubscriberName) -> Vec<u8> {
+    let network = subscriber.network();
+    match (network.addr(), Realm::behind(network)) {
+        (_, Some((number, own))) => [own.addr().octets(), number.to_be_bytes()].concat(),
+        (IpAddr::V4(address), _) => address.octets().to_vec(),
+        (IpAddr::V6(first), _) => [&first.octets()[..], &[network.prefix_len()]].concat(),
+    }
+}
+
+/// A reset names no subscriber, and has none.
+fn account_record(report: &Report) -> Option<(Template, Vec<u8>)> {
+    let event = match report.event {
+        Status::Start => 1,
+        Status::Stop => 2,
+        Status::Interim => 5,
+        Status::Reset => return None,
+    };
+    let (subscriber, time_ms, name) =
+        (report.subscriber?, report.time.as_millisecond(), report.account.as_bytes());
+    // The long form of a length, which any may have (RFC 7011, section 7).
+    let [high, low] = word(name.len()).to_be_bytes();
+    let record =
+        [&time_ms.to_be_bytes()[..], &[event], &subscriber_fields(subscriber), &[255, high, low], name]
+            .concat();
+    Some((Template::ACCOUNTS[family_of(subscriber)], record))
+}
+
+/// Its place in a list of templates: IPv4, IPv6, or a realm.
+fn family_of(subscriber: SubscriberName) -> usize {
+    match subscriber.network() {
+        network if network.addr().is_ipv4() => 0,
+        network if Realm::behind(network).is_none() => 1,
+        _ => 2,
     }
 }
 
@@ -181,13 +253,13 @@ mod tests {
 
     #[test]
     fn each_datagram_fits_any_path_has_the_template_and_is_numbered_so_that_a_loss_shows() {
-        for (dialect, header, lens, numbers) in [
-            (Dialect::IpfixDatagrams, 16, [1228, 1228, 73], [0, 56, 112]),
-            (Dialect::Netflow9, 20, [1232, 1232, 80], [1, 2, 3]),
+        for (dialect, events, header, lens, numbers) in [
+            (Dialect::IpfixDatagrams, 113, 16, [1228, 1228, 73], [0, 56, 112]),
+            (Dialect::Netflow9, 63, 20, [1212, 1212, 104], [1, 2, 3]),
         ] {
             let mut session = Session::new(plan(), 7, dialect);
             let template = session.probe(0).split_off(header);
-            let datagrams = session.events(0, &[event(1).1.event().unwrap(); 113]);
+            let datagrams = session.events(0, &vec![event(1).1.event().unwrap(); events]);
             assert_eq!(datagrams.iter().map(Vec::len).collect::<Vec<_>>(), lens);
             for (datagram, number) in datagrams.iter().zip(numbers) {
                 assert_eq!(datagram[header - 8..header], [0, 0, 0, number, 0, 0, 0, 7]);

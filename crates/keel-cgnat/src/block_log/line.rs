@@ -94,7 +94,7 @@ pub(super) fn write(
     shard: ShardId,
     entry: LogEntry,
 ) -> Result<()> {
-    let mut line = match entry {
+    let line = match entry {
         LogEntry::Event(event, serial) => {
             serde_json::to_vec(&EventLine::new(plan, &event, Some(serial)).context("no such block")?)?
         }
@@ -125,11 +125,16 @@ pub(super) fn write(
             })?
         }
     };
-    line.pop();
-    out.extend(&line);
-    out.extend(trailer(shard, &line));
-    out.push(b'\n');
+    out.extend(sealed(shard, line));
     Ok(())
+}
+
+/// A JSON object as a line of a shard's file: with its checksum, and a line feed.
+pub(super) fn sealed(shard: ShardId, mut object: Vec<u8>) -> Vec<u8> {
+    object.pop();
+    let trailer = trailer(shard, &object);
+    object.extend(trailer.iter().chain(b"\n"));
+    object
 }
 
 /// With the shard as the seed, a file under another shard's name counts as damaged.

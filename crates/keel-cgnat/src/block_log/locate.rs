@@ -15,7 +15,7 @@ use keel_functions::RENEWAL;
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
-use super::directory::{Directory, shard_of_file};
+use super::directory::{Directory, open, packed, shard_of_file};
 use super::hung::Progress;
 use super::line::BlockFinder;
 use super::time::{HOUR_MS, LOOK_BACK_MS};
@@ -86,7 +86,8 @@ impl Directory {
 }
 
 fn shards_in(folder: &Path) -> io::Result<Vec<ShardId>> {
-    Ok(fs::read_dir(folder)?.flatten().filter_map(|it| shard_of_file(it.file_name().to_str()?)).collect())
+    let shard = |file: fs::DirEntry| shard_of_file(file.file_name().to_str()?.trim_end_matches(".gz"));
+    Ok(BTreeSet::from_iter(fs::read_dir(folder)?.flatten().filter_map(shard)).into_iter().collect())
 }
 
 /// Reads parts of one file.
@@ -107,6 +108,15 @@ struct Sample {
 
 impl Sampler {
     fn run(path: &Path, finder: BlockFinder, progress: Progress) -> io::Result<BTreeSet<Search>> {
+        // There is no seeking in one that has been packed.
+        if packed(path).exists() {
+            let (lines, mut blocks) =
+                (BufReader::new(progress.of(open(path)?)).split(b'\n'), BTreeSet::new());
+            for line in lines {
+                blocks.extend(finder.read(line?.trim_ascii_end()).1);
+            }
+            return Ok(blocks);
+        }
         let file = File::open(path)?;
         let len = file.metadata()?.len();
         let file = BufReader::with_capacity(64 << 10, file);

@@ -3,6 +3,7 @@
 //! Nothing here has to be reliable. An event stays in its shard, and is reported again, until it is confirmed, so a
 //! sink only has to keep from confirming too soon.
 
+mod accounts;
 mod answer;
 mod archive;
 mod arrears;
@@ -43,6 +44,7 @@ mod locate;
 mod pace;
 mod peer_calendars;
 mod replay;
+mod report;
 mod requests;
 mod resend;
 mod salvage;
@@ -65,11 +67,12 @@ mod twins;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use keel_cluster::Registration;
-use keel_functions::{FlowEvent, LogEntry, Sinks};
+use keel_functions::{CollectorProtocol, FlowEvent, LogEntry, Sinks};
 use keel_state::ShardId;
 
+pub(crate) use self::accounts::{AccountLines, Attribution, FindReports, Found, Keeper, Session};
 pub use self::answer::{Answer, Holding};
 pub use self::archive::Archive;
 pub use self::block::{Block, Search, Subject};
@@ -88,23 +91,28 @@ pub(crate) use self::local::LocalDisk;
 pub use self::locate::Located;
 use self::peer_calendars::PeerCalendars;
 pub(crate) use self::peer_calendars::{medians, read_calendar};
+pub(crate) use self::report::{Report, Status};
 pub(crate) use self::requests::{NO_LOG, Request, Response, ask};
 pub(crate) use self::resend::{ReadLines, Resending};
 pub(crate) use self::salvage::Salvage;
 use self::scrub::{Debt, Scrubber};
-pub(crate) use self::sink::{Entry, Host};
-use self::sink::{GATHER, QUEUE, gather, runtime};
+pub(crate) use self::sink::{Entry, Host, runtime};
+use self::sink::{GATHER, QUEUE, gather};
 use self::spool::Spool;
 use self::stand_in::StandIn;
 pub use self::survey::Survey;
 pub(crate) use self::tally::{Count, Tally};
-pub(crate) use self::time::{CHECKPOINT_EVERY, LONGEST_QUESTION, LONGEST_TOLERANCE_S, check_times};
-use self::time::{LAPSE_MS, timestamp};
+use self::time::LAPSE_MS;
+pub(crate) use self::time::{
+    CHECKPOINT_EVERY, LONGEST_QUESTION, LONGEST_TOLERANCE_S, check_times, timestamp,
+};
 pub(crate) use self::troubles::Troubles;
 use crate::config::Config;
 use crate::now;
 use crate::process::{calendar_ms, spawn};
 
+/// Added to the node's id. Blocks, flows and `keel resend` have the observation domains below it.
+const FIRST_DOMAIN_OF_ACCOUNTS: u32 = 3 << u16::BITS;
 const EXPIRE_EVERY: Duration = Duration::from_secs(600);
 
 /// Where the workers put their reports.
@@ -184,6 +192,16 @@ impl Queues {
             let (config, me, host, troubles) = (config.clone(), me.clone(), host.clone(), troubles.clone());
             let (disk, stand_in) = (disk.clone(), stand_in.clone());
             if sink == Sinks::COLLECTOR {
+                if config.log.protocol != CollectorProtocol::Netflow9Udp {
+                    let (config, files, troubles) = (config.clone(), disk.files.clone(), troubles.clone());
+                    let domain = FIRST_DOMAIN_OF_ACCOUNTS + u32::from(me.member.node.0);
+                    spawn("log-accounts", move || {
+                        let collector = config.log.collector.as_deref().expect("it has this sink");
+                        let connect =
+                            || connect_to_collector(collector, &config, domain).context(collector.to_owned());
+                        accounts::export(&files, connect, &troubles);
+                    })?;
+                }
                 spawn("log-collector", move || {
                     collector::run(&config, &me, &queue, &host, &disk, &stand_in, &troubles)
                 })?;

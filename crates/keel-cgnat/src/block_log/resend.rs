@@ -9,20 +9,20 @@ use keel_cluster::Registration;
 use keel_functions::{Happening, LogEntry, Plan};
 use keel_node::admin::Credentials;
 use keel_node::function::FunctionRequest;
+use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
-use super::collector::Connection;
 use super::delivery::Deliveries;
-use super::directory::folder_name;
+use super::directory::{ACCOUNT_FILES, folder_name};
 use super::flows::{Name, Page, Peer};
-use super::format::Format;
+use super::format::{Connection, Format};
 use super::inventory::{self, FileId, Query, Reply};
 use super::ipfix::RECORDS_IN_MESSAGE;
 use super::link::{Link, Watcher};
 use super::requests::ask;
 use super::sink::events_of;
 use super::time::HOUR_MS;
-use super::{Files, GATHER, NO_LOG, line};
+use super::{Files, GATHER, NO_LOG, Report, Status, line};
 use crate::process::calendar_ms;
 
 /// Asks for the page of a file of blocks that begins at this byte. The answer is its lines, and where the next begins. From format 16 on.
@@ -84,30 +84,65 @@ impl<'a> Resending<'a> {
         resending.send(vec![probe], 0).map(|()| resending)
     }
 
-    /// Sends each event of a block once, hour by hour. Returns how many there were.
-    pub async fn blocks(&mut self, plan: &Plan) -> Result<usize> {
-        let (mut files, mut count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    /// Of blocks, or else of accounts: the files of the period, each with the nodes that have it.
+    async fn files(&mut self, are_accounts: bool) -> BTreeMap<(u64, ShardId), Vec<&'a Registration>> {
+        let (mut files, hours) =
+            (BTreeMap::<_, Vec<_>>::new(), self.times.start() / HOUR_MS..=self.times.end() / HOUR_MS);
         for node in self.nodes {
             let listing = Query::Listing.ask(node, self.credentials).await;
             let Some(Reply::Listing(listing)) = self.take(node, listing) else { continue };
-            for (&hour, listed) in
-                listing.hours.range(self.times.start() / HOUR_MS..=self.times.end() / HOUR_MS)
-            {
-                listed.lengths.keys().for_each(|&shard| files.entry((hour, shard)).or_default().push(node));
-            }
-        }
-        for ((hour, shard), nodes) in files {
-            let mut found = BTreeSet::new();
-            for node in nodes {
-                let mut from = Some(0);
-                while let Some(byte) = from {
-                    let page = ask(node, self.credentials, &ReadLines(FileId { hour, shard }, byte)).await;
-                    let page = page.and_then(|it| it.map_err(|why| anyhow!(why))).context(node.name.clone());
-                    let Some((lines, next)) = self.take(node, page) else { break };
-                    found.extend(lines.split(|&byte| byte == b'\n').filter_map(|it| line::event(shard, it)));
-                    from = next;
+            for (&hour, listed) in listing.hours.range(hours.clone()) {
+                for &shard in listed.lengths.keys().filter(|it| ACCOUNT_FILES.contains(&it.0) == are_accounts)
+                {
+                    files.entry((hour, shard)).or_default().push(node);
                 }
             }
+        }
+        files
+    }
+
+    /// What `read` makes of the lines that any of these nodes has in a file.
+    async fn lines<T: Ord>(
+        &mut self,
+        file: FileId,
+        nodes: &[&Registration],
+        read: fn(ShardId, &[u8]) -> Option<T>,
+    ) -> BTreeSet<T> {
+        let mut found = BTreeSet::new();
+        for node in nodes {
+            let mut from = Some(0);
+            while let Some(byte) = from {
+                let page = ask(node, self.credentials, &ReadLines(file, byte)).await;
+                let page = page.and_then(|it| it.map_err(|why| anyhow!(why))).context(node.name.clone());
+                let Some((lines, next)) = self.take(node, page) else { break };
+                found.extend(lines.split(|&byte| byte == b'\n').filter_map(|it| read(file.shard, it)));
+                from = next;
+            }
+        }
+        found
+    }
+
+    /// Sends each report of an account once. Returns how many there were.
+    pub async fn accounts(&mut self) -> Result<usize> {
+        let mut count = 0;
+        for ((hour, shard), nodes) in self.files(true).await {
+            let mut reports = Vec::from_iter(self.lines(FileId { hour, shard }, &nodes, Report::read).await);
+            reports.retain(|it| it.event != Status::Reset || shard.0 == ACCOUNT_FILES.start);
+            reports.retain(|it| self.times.contains(&(it.time.as_millisecond() as u64)));
+            for reports in reports.chunks(RECORDS_IN_MESSAGE) {
+                let messages = self.format.accounts(calendar_ms(), reports);
+                count += if messages.is_empty() { 0 } else { reports.len() };
+                self.send(messages, reports.len())?;
+            }
+        }
+        Ok(count)
+    }
+
+    /// The same for the events of blocks, hour by hour.
+    pub async fn blocks(&mut self, plan: &Plan) -> Result<usize> {
+        let mut count = 0;
+        for ((hour, shard), nodes) in self.files(false).await {
+            let mut found = self.lines(FileId { hour, shard }, &nodes, line::event).await;
             found.retain(|(event, ..)| {
                 event.happening != Happening::Held && self.times.contains(&event.time_ms)
             });

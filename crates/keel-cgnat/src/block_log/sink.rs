@@ -49,7 +49,7 @@ pub(super) fn events_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec
     events
 }
 
-pub(super) fn runtime() -> tokio::runtime::Runtime {
+pub(crate) fn runtime() -> tokio::runtime::Runtime {
     tokio::runtime::Builder::new_current_thread().enable_all().build().expect("it needs only descriptors")
 }
 

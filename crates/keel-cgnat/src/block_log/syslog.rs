@@ -1,10 +1,12 @@
-//! Events as syslog messages (RFC 5424), each behind its length (RFC 5425, section 4.3; RFC 6587, section 3.4.1).
+//! Events as syslog messages (RFC 5424), each behind its length (RFC 5425, section 4.3; RFC 6587, section 3.4.1),
+//! or in a datagram of its own (RFC 5426).
 //!
 //! The length lets a collector discard a message that a broken connection cut short.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use anyhow::Result;
 use jiff::Timestamp;
 use keel_functions::{BlockEvent, OpenedFlow, Plan, Protocol, SubscriberName};
 use keel_state::Side;
@@ -12,7 +14,9 @@ use serde::Serialize;
 
 use super::format::Format;
 use super::line::EventLine;
-use super::timestamp;
+use super::{Report, timestamp};
+use crate::config::Config;
+use crate::template::{Template, Templates};
 
 /// The facility `local0`, with the severities `info` and `debug`.
 const INFO: u8 = 16 * 8 + 6;
@@ -23,6 +27,8 @@ pub(super) struct Syslog {
     pub cluster: String,
     /// The configuration allows no character in it that a HOSTNAME may not have.
     pub node: String,
+    pub templates: Templates,
+    pub is_udp: bool,
 }
 
 #[derive(Serialize)]
@@ -69,29 +75,72 @@ impl FlowLine {
 }
 
 impl Syslog {
-    fn frame(&self, priority: u8, time_ms: u64, id: &str, event: Option<impl Serialize>) -> String {
-        let body = serde_json::to_string(&Body { cluster: &self.cluster, event }).expect("its keys are text");
-        let message = format!("<{priority}>1 {:.3} {} keel - {id} - {body}", timestamp(time_ms), self.node);
-        format!("{} {message}", message.len())
+    pub fn of(config: &Config) -> Result<Self> {
+        Ok(Self {
+            plan: config.plan.clone(),
+            cluster: config.cluster.name.clone(),
+            node: config.node.name.clone(),
+            templates: config.log.templates.as_ref().map(Templates::new).transpose()?.unwrap_or_default(),
+            is_udp: config.log.protocol.is_udp(),
+        })
+    }
+
+    fn frame(
+        &self,
+        priority: u8,
+        time: Timestamp,
+        id: &str,
+        template: Option<&Template>,
+        event: Option<impl Serialize>,
+    ) -> Vec<u8> {
+        let body = Body { cluster: &self.cluster, event };
+        let body = match template {
+            Some(template) => serde_json::to_value(body).map(|it| template.fill(&it)),
+            None => serde_json::to_string(&body),
+        };
+        let message = format!(
+            "<{priority}>1 {time:.3} {} keel - {id} - {}",
+            self.node,
+            body.expect("its keys are text")
+        );
+        if self.is_udp { message.into() } else { format!("{} {message}", message.len()).into() }
+    }
+
+    fn writes(&self, frames: impl Iterator<Item = Vec<u8>>) -> Vec<Vec<u8>> {
+        let frames = Vec::from_iter(frames);
+        if self.is_udp { frames } else { vec![frames.concat()] }
     }
 }
 
 impl Format for Syslog {
     fn probe(&mut self, now_ms: u64) -> Vec<u8> {
-        self.frame(DEBUG, now_ms, "MARK", None::<EventLine>).into()
+        self.frame(DEBUG, timestamp(now_ms), "MARK", None, None::<EventLine>)
     }
 
     fn events(&mut self, _: u64, events: &[BlockEvent]) -> Vec<Vec<u8>> {
         let frame = |event: &BlockEvent| {
             let line = EventLine::new(&self.plan, event, None)?;
-            Some(self.frame(INFO, event.time_ms, "BLOCK", Some(line)))
+            Some(self.frame(
+                INFO,
+                timestamp(event.time_ms),
+                "BLOCK",
+                self.templates.block.as_ref(),
+                Some(line),
+            ))
         };
-        vec![events.iter().filter_map(frame).collect::<String>().into()]
+        self.writes(events.iter().filter_map(frame))
     }
 
     fn flows(&mut self, _: u64, flows: &[OpenedFlow]) -> Vec<Vec<u8>> {
-        let frame = |flow: &OpenedFlow| self.frame(INFO, flow.time_ms, "FLOW", Some(FlowLine::new(flow)));
-        vec![flows.iter().map(frame).collect::<String>().into()]
+        let frame =
+            |line: FlowLine| self.frame(INFO, line.time, "FLOW", self.templates.flow.as_ref(), Some(line));
+        self.writes(flows.iter().map(FlowLine::new).map(frame))
+    }
+
+    fn accounts(&mut self, _: u64, reports: &[Report]) -> Vec<Vec<u8>> {
+        let frame =
+            |it: &Report| self.frame(INFO, it.time, "ACCOUNT", self.templates.account.as_ref(), Some(it));
+        self.writes(reports.iter().map(frame))
     }
 }
 
@@ -102,7 +151,13 @@ mod tests {
 
     #[test]
     fn a_message_has_its_length_the_time_of_its_event_and_names_as_text() {
-        let mut syslog = Syslog { plan: plan(), cluster: "007".into(), node: "1e3".into() };
+        let mut syslog = Syslog {
+            plan: plan(),
+            cluster: "007".into(),
+            node: "1e3".into(),
+            templates: Templates::default(),
+            is_udp: false,
+        };
         let message = concat!(
             r#"<134>1 2023-11-14T22:14:20.000Z 1e3 keel - BLOCK - {"cluster":"007","time":"2023-11-14T22:14:20Z","#,
             r#""event":"assigned","subscriber":"100.64.0.1","address":"198.18.0.1","first_port":1024,"#,
@@ -118,7 +173,13 @@ mod tests {
 
     #[test]
     fn the_message_of_a_flow_has_its_three_ends() {
-        let mut syslog = Syslog { plan: plan(), cluster: "keel".into(), node: "n0".into() };
+        let mut syslog = Syslog {
+            plan: plan(),
+            cluster: "keel".into(),
+            node: "n0".into(),
+            templates: Templates::default(),
+            is_udp: false,
+        };
         let message = concat!(
             r#"<134>1 1970-01-01T00:00:00.005Z n0 keel - FLOW - {"cluster":"keel","time":"1970-01-01T00:00:00.005Z","#,
             r#""event":"opened","from":"inside","subscriber":"100.64.0.1","protocol":"tcp","inside_address":"100.64.0.1","#,

@@ -32,6 +32,6 @@ pub(crate) fn check_times(times: &RangeInclusive<u64>, margin_ms: u64) -> Result
     Ok(())
 }
 
-pub(super) fn timestamp(ms: u64) -> Timestamp {
+pub(crate) fn timestamp(ms: u64) -> Timestamp {
     Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX)
 }

@@ -29,8 +29,10 @@ const REFUSAL_WITHIN: Duration = Duration::from_millis(200);
 /// Linux sends a host one ICMP error a second. After a shorter silence, a closed port might not refuse a connection's
 /// first datagram, and events would follow it.
 const QUIET_FIRST: Duration = Duration::from_millis(1100);
-/// UDP has no flow control, and a socket of Linux's default size holds under a hundred datagrams.
+/// UDP has no flow control, and a socket of Linux's default size holds under a hundred full datagrams.
 const DATAGRAM_EVERY: Duration = Duration::from_millis(1);
+/// A shorter one, such as syslog's, takes less of that time. The least is for what a socket keeps beside the bytes.
+const PACED_BYTES: [usize; 2] = [400, 1200];
 /// A server that is down or cut off sends no ICMP error, so it is asked this often whether it is there.
 const KNOCK_EVERY: Duration = Duration::from_secs(1);
 /// For the answer. TCP would ask again after a second, and so hide a cut.
@@ -207,7 +209,8 @@ impl Transport for Udp {
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        std::thread::sleep(DATAGRAM_EVERY);
+        let [least, full] = PACED_BYTES;
+        std::thread::sleep(DATAGRAM_EVERY * bytes.len().clamp(least, full) as u32 / full as u32);
         self.last_write = Instant::now();
         self.socket.send(bytes).inspect(|&len| self.recent.push_back((Instant::now(), len)))
     }

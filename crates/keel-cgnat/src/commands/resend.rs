@@ -31,7 +31,7 @@ pub struct Resend {
     /// The zone of times that name none: UTC, an offset such as +0100, or a name such as Europe/Berlin.
     #[arg(long, value_parser = time::zone, allow_hyphen_values = true)]
     zone: Option<TimeZone>,
-    /// Send only the events of blocks, or of flows.
+    /// Send only the events of blocks, of flows, or of accounts.
     #[arg(long, value_enum)]
     only: Option<Kind>,
     /// Send at most so many events a second [default: 8000 over UDP, and otherwise as many as the collector takes].
@@ -43,6 +43,7 @@ pub struct Resend {
 enum Kind {
     Blocks,
     Flows,
+    Accounts,
 }
 
 impl Resend {
@@ -68,10 +69,14 @@ impl Resend {
             let wants = |kind| self.only.is_none_or(|only| only == kind);
             let blocks = if wants(Kind::Blocks) { resending.blocks(&config.plan).await? } else { 0 };
             let flows = if wants(Kind::Flows) { resending.flows().await? } else { 0 };
+            let accounts = if wants(Kind::Accounts) { resending.accounts().await? } else { 0 };
             resending.finish()?;
             say!(
                 "Sent {collector} the {blocks} events of blocks and {flows} of flows that the disks have from {from} to {until}."
             );
+            if accounts > 0 {
+                say!("It was also sent the {accounts} events of accounts.");
+            }
             let hours = config.log.keep_flows_hours;
             let is_old = Timestamp::now().duration_since(from).as_hours() >= hours.into();
             if wants(Kind::Flows) && is_old && (flows > 0 || client.plan(config).await?.logs_flows()) {

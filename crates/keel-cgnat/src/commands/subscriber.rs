@@ -14,8 +14,10 @@ use keel_state::{ShardId, Side};
 use serde_json::{Value, json};
 
 use crate::admin::{Client, Filter, FoundFlow, Request, Response};
+use crate::block_log::{Attribution, Session};
 use crate::config::{Config, parse_subscribers};
-use crate::process::block_on;
+use crate::output::printable;
+use crate::process::{block_on, calendar_ms};
 
 /// More are only counted, except in JSON.
 const BLOCKS_SHOWN: usize = 8;
@@ -36,6 +38,8 @@ struct Page {
     node: String,
     room: Room,
     drops: Vec<Drops>,
+    /// `None` without RADIUS.
+    attribution: Option<Attribution>,
     /// The first and the last port of each, by external address. It has several addresses only while it moves to another.
     blocks: BTreeMap<IpAddr, BTreeSet<[u16; 2]>>,
 }
@@ -100,7 +104,11 @@ impl Page {
             ..Filter::default()
         };
         ensure!(client.flows(|it| it == shard, &filter.selection(), note_block).await.is_empty(), no_owner());
-        Ok(Self { shard, node, room: account.0, drops: account.1, blocks })
+        let (subscriber, now_ms) = (account.0.subscriber.parse().map_err(anyhow::Error::msg)?, calendar_ms());
+        let attribution =
+            Attribution::find(subscriber, &(now_ms..=now_ms), async |it| client.reports(&summary, it).await)
+                .await;
+        Ok(Self { shard, node, room: account.0, drops: account.1, attribution, blocks })
     }
 
     fn json(&self) -> Value {
@@ -120,6 +128,7 @@ impl Page {
         let mut page = json!(room);
         (page["shard"], page["node"]) = (json!(shard), json!(node));
         (page["port_blocks"], page["recent_drops"]) = (blocks.collect(), drops.collect());
+        self.attribution.iter().for_each(|it| page["sessions"] = json!(it.sessions));
         page
     }
 
@@ -127,6 +136,19 @@ impl Page {
         let Self { shard, node, room: room @ Room { subscriber, class, .. }, .. } = self;
         let mut lines = vec![format!("{subscriber} is in class {class:?}, and in shard {shard} on {node}.")];
         let mut add = |title: &str, text: String| lines.push(format!("{title:13}{text}"));
+        if let Some(Attribution { sessions, .. }) = &self.attribution {
+            for Session { account, session, nas, until, .. } in sessions {
+                add(
+                    "Account",
+                    printable(&format!(
+                        "\"{account}\", in session \"{session}\" on {nas}, last reported at {until}"
+                    )),
+                );
+            }
+            if sessions.is_empty() {
+                add("Account", "none is reported".to_owned());
+            }
+        }
         match &room.pool {
             Some(pool) => add(
                 "Translation",

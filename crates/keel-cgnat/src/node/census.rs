@@ -3,6 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
+use std::time::Duration;
 
 use keel_functions::{Drops, Flow, Layout, Middlebox, Room};
 use keel_node::node::Handle;
@@ -28,9 +29,6 @@ pub(super) async fn account<L: Layout>(
 pub(super) async fn weigh<L: Layout>(node: &Handle, shard: ShardId) -> Option<Option<Vec<Weight>>> {
     let (plan, mut weights, mut blocks) = (within(&*node.plan()).clone(), HashMap::new(), HashSet::new());
     let add = |_, record: &Flow<L>| {
-        if !record.is_flow() && !record.holds_port() {
-            return;
-        }
         let subscriber = record.subscriber_name();
         let weight =
             weights.entry(subscriber).or_insert(Weight { subscriber, flows: 0, blocks: 0, bytes: 0 });
@@ -40,7 +38,12 @@ pub(super) async fn weigh<L: Layout>(node: &Handle, shard: ShardId) -> Option<Op
         let block = (record.external().address(), plan.block_around(record.external().port()));
         weight.blocks += u64::from(record.holds_port() && blocks.insert(block));
     };
-    Some(walk::records(node, shard, add).await?.then(|| weights.into_values().collect()))
+    let counts = |record: &Flow<L>| record.is_flow() || record.holds_port();
+    Some(
+        walk::records(node, shard, Duration::ZERO, counts, add)
+            .await?
+            .then(|| weights.into_values().collect()),
+    )
 }
 
 /// The sum over the workers that go by this `version` of the policy.

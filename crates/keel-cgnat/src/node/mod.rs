@@ -6,6 +6,7 @@
 //! | `log-flows`, `log-flows-out` | take the log of flows to the disks, and from there to the collector |
 //! | `log-flows-twins`, `log-flows-files` | keep its cursors and files on two disks, and delete old ones |
 //! | `log-scrub`, `log-expiry` | keep its files on two disks, and delete old ones |
+//! | `radius`, `log-accounts` | take accounting messages to the disks, and from there to the collector |
 //! | `bgp` (if configured) | tells BIRD which addresses to announce |
 
 mod capture;
@@ -15,6 +16,7 @@ mod forwards;
 mod log_host;
 mod log_switch;
 mod questions;
+mod radius;
 mod status;
 mod walk;
 
@@ -33,10 +35,12 @@ use keel_state::{Entry, Member, ShardId};
 use tokio::time::timeout;
 
 use self::log_host::LogHost;
-use crate::admin::{Census, Holds, Location, Request, Response, Search, ShardCounts, WorstAddresses};
+use crate::admin::{
+    Census, Holds, Location, Notices, Request, Response, Search, ShardCounts, WorstAddresses,
+};
 use crate::block_log::{
-    self, Count, Courier, Files, FlowRequest, Host, KeepFlows, LocalDisk, Located, Marks, NO_LOG, ReadLines,
-    Reports, Troubles, check_times,
+    self, AccountLines, Count, Courier, Files, FindReports, FlowRequest, Host, KeepFlows, LocalDisk, Located,
+    Marks, NO_LOG, ReadLines, Reports, Troubles, check_times,
 };
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -54,6 +58,8 @@ struct Services<L> {
     log_troubles: Troubles,
     announcer: Option<Announcer>,
     floods: floods::Board,
+    radius: Option<radius::Board>,
+    sessions: radius::Sessions,
 }
 
 /// Starts the log of port blocks and the announcements to BIRD, as far as they are configured.
@@ -81,7 +87,22 @@ pub fn start_extension<L: Layout>(
     let its_host = host.clone();
     let announcer = Announcer::start(&config, me.member, move || its_host.plan())?;
     let floods = floods::start::<L>(&config, &host.node);
-    Ok(Arc::new(Services { host, reports, log, log_disk, log_mail, log_troubles, announcer, floods }))
+    let radius = config.radius.as_ref().zip(log.as_ref());
+    let radius =
+        radius.map(|(settings, files)| radius::start(&config, settings, files, host.clone())).transpose()?;
+    let sessions = radius::Sessions::default();
+    Ok(Arc::new(Services {
+        host,
+        reports,
+        log,
+        log_disk,
+        log_mail,
+        log_troubles,
+        announcer,
+        floods,
+        radius,
+        sessions,
+    }))
 }
 
 impl<L: Layout> Extension for Services<L> {
@@ -91,6 +112,7 @@ impl<L: Layout> Extension for Services<L> {
 
     fn handle_entry(&self, shard: ShardId, entry: &Entry) {
         self.announcer.iter().for_each(|announcer| announcer.adopt(shard, entry));
+        self.radius.iter().for_each(|radius| radius.adopt(shard, entry));
     }
 
     fn handle_datagram(&self, from: Member, datagram: &[u8]) {
@@ -131,6 +153,19 @@ impl<L: Layout> Extension for Services<L> {
             if let Some(request) = request.open::<ReadLines>() {
                 return Some(Envelope::reply::<ReadLines>(&self.with_log(|log| request.answer(log)).await?));
             }
+            if let Some(lines) = request.open::<AccountLines>() {
+                return Some(Envelope::reply::<AccountLines>(&self.with_log(|log| lines.answer(log)).await?));
+            }
+            if let Some(request) = request.open::<FindReports>() {
+                return Some(Envelope::reply::<FindReports>(
+                    &self.with_log(move |log| request.answer(log)).await?,
+                ));
+            }
+            if let Some(notices) = request.open() {
+                return Some(Envelope::reply::<Notices>(
+                    &self.sessions.handle::<L>(&self.host.node, notices).await,
+                ));
+            }
             if let Some(WorstAddresses(most)) = request.open() {
                 return Some(Envelope::reply::<WorstAddresses>(&self.floods.report(most.into())));
             }
@@ -151,7 +186,9 @@ impl<L: Layout> Extension for Services<L> {
             (_, Some(block_log::Request::Calendar(_))) => Access::Read,
             _ if request.open::<ShardCounts>().is_some() => Access::Read,
             _ if request.open::<WorstAddresses>().is_some() => Access::Read,
-            _ => Access::Change,
+            _ => request
+                .open::<FindReports>()
+                .map_or(Access::Change, |it| Access::LoggedRead(format!("{it:?}"))),
         }
     }
 
@@ -172,6 +209,7 @@ impl<L: Layout> Extension for Services<L> {
                 ));
             }
             self.floods.add_to(&mut status);
+            self.radius.iter().for_each(|radius| radius.add_to(&mut status));
             let blind_rule = crate::plan::within(&*self.host.node.plan()).check_far_ends_of_rules().err();
             status.troubles.extend(blind_rule.map(|error| error.to_string()));
             Some(FunctionStatus { pools, ..status })

@@ -9,21 +9,27 @@ use tokio::time::sleep;
 
 /// Records that a worker copies out in one go: about a tenth of a millisecond's work.
 const PAGE: usize = 4096;
-const BETWEEN_PIECES: Duration = Duration::from_millis(1);
+/// Leaves a worker all but about a thirtieth of its time.
+pub(super) const BETWEEN_PIECES: Duration = Duration::from_millis(1);
 
-/// Shows `visit` each record, with the shard's time. Returns whether this node has owned the shard throughout, or `None` for a
-/// worker that is too busy.
+/// Shows `visit` each record that `is_wanted`, with the shard's time, and waits for `pause` after each page. Returns whether this
+/// node has owned the shard throughout, or `None` for a worker that is too busy.
 pub(super) async fn records<L: Layout>(
     node: &Handle,
     shard: ShardId,
+    pause: Duration,
+    is_wanted: impl Fn(&Flow<L>) -> bool + Clone + Send + 'static,
     mut visit: impl FnMut(ShardTime, &Flow<L>),
 ) -> Option<bool> {
     let (mut next, mut first_arrangement) = (Some(Slot(0)), None);
     while let Some(from) = next {
+        let is_wanted = is_wanted.clone();
         let copy = move |engine: &mut Engine<Middlebox<L>>, now| {
             let time = engine.owned_time(now, shard)?;
             let mut records = engine.store(shard)?.records_from(from);
-            let page = Vec::from_iter(records.by_ref().take(PAGE).map(|(_, record)| *record));
+            let page = Vec::from_iter(
+                records.by_ref().take(PAGE).map(|(_, record)| record).filter(|it| is_wanted(it)).copied(),
+            );
             Some((page, records.next().map(|(slot, _)| slot), engine.arrangement(shard)?, time))
         };
         let copied = node.ask_worker(node.worker_of(shard), copy).await?;
@@ -33,6 +39,9 @@ pub(super) async fn records<L: Layout>(
         };
         page.iter().for_each(|record| visit(time, record));
         next = after;
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
     }
     // An owner that has been replaced still has its table.
     node.wait_for_backups(shard).await

@@ -3,6 +3,7 @@
 mod bgp;
 mod filter;
 mod floods;
+mod radius;
 mod records;
 mod requirements;
 #[cfg(test)]
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keel_functions::{LogSettings, Occupancy, Plan};
+use keel_functions::{CollectorProtocol, LogSettings, Occupancy, Plan};
 use keel_node::config::policy;
 use keel_node::function::{self, Policy};
 use keel_state::{DerivedSize, ShardId};
@@ -25,6 +26,7 @@ pub use self::bgp::Bgp;
 pub use self::filter::Filter;
 pub(crate) use self::filter::read;
 pub use self::floods::{Blackhole, Floods};
+pub use self::radius::{Radius, RadiusClient};
 pub(crate) use self::requirements::lacks_of;
 use crate::block_log::{Files, FlowStore, Salvage};
 
@@ -32,6 +34,8 @@ const POOL: &str = "nat.pool";
 const TAKES_REALMS: &str = "wire.inside.realms";
 const OVER_UDP: &str = "`log.protocol` is over UDP, so no node can tell if the collector misses events; \
     use TCP, or watch its sequence numbers and run `keel resend`";
+const NO_ACCOUNTS: &str = "NetFlow 9 has no field for an account, so the collector is sent nothing of `[radius]`; \
+    use IPFIX or syslog, or ask `keel who`";
 /// What may follow the value of `nat.enabled` in the cluster's spec.
 pub(crate) const WITH_REALMS: &str = " (with `wire.inside.realms`)";
 /// The longest policy, with the addresses that have been added and retired. What etcd takes beyond that is for the released ones.
@@ -43,6 +47,7 @@ pub struct NodePlan {
     pub log: LogSettings,
     pub bgp: Option<Bgp>,
     pub floods: Floods,
+    pub radius: Option<Radius>,
     /// `wire.inside.realms`.
     pub takes_realms: bool,
     /// What else a realm may need of `[wire]`, and this node lacks.
@@ -59,6 +64,7 @@ impl NodePlan {
             log,
             bgp,
             floods: Floods::default(),
+            radius: None,
             takes_realms: false,
             wire_lacks: Vec::new(),
         }
@@ -79,7 +85,7 @@ impl function::Plan for NodePlan {
         let mut next = Self::new(self.plan.with_policy(&policy.read()?)?, self.log.clone(), self.bgp.clone());
         (next.policy.cluster, next.policy.origin) = (policy.cluster, policy.origin.clone());
         (next.takes_realms, next.wire_lacks) = (self.takes_realms, self.wire_lacks.clone());
-        next.floods = self.floods.clone();
+        (next.floods, next.radius) = (self.floods.clone(), self.radius.clone());
         Ok(Arc::new(next))
     }
 
@@ -210,12 +216,14 @@ impl function::Plan for NodePlan {
     fn warnings(&self) -> Vec<String> {
         let misplaced = self.plan.check_places_of_forwards().err();
         let misplaced = misplaced.map(|error| format!("in a cluster that this file founds, {error}"));
+        let lacks_accounts = self.radius.is_some() && self.log.protocol == CollectorProtocol::Netflow9Udp;
         let is_lossy = self.log.collector.is_some() && self.log.protocol.is_udp();
         self.plan
             .dead_rules()
             .into_iter()
             .chain(misplaced)
             .chain(is_lossy.then(|| OVER_UDP.to_owned()))
+            .chain(lacks_accounts.then(|| NO_ACCOUNTS.to_owned()))
             .collect()
     }
 

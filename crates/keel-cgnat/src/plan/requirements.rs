@@ -78,7 +78,8 @@ impl Requirements for NodePlan {
                 })
             });
         let tls = self.log.tls.iter().map(|files| tls_config(files).map(drop));
-        log.chain(routes).chain(tls).filter_map(Result::err).collect()
+        let secrets = self.radius.iter().flat_map(|it| &it.clients).map(|it| it.secret().map(drop));
+        log.chain(routes).chain(tls).chain(secrets).filter_map(Result::err).collect()
     }
 
     fn mtu(&self) -> Option<usize> {

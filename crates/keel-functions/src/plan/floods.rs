@@ -1,6 +1,5 @@
 //! Which addresses can be done without while they are flooded, and which flows a flood may have left behind.
 
-use std::cmp::Reverse;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use crate::{AddressRange, Flow, Layout};
 
 /// How much speaks for a real caller behind a flow from outside: an answer, more packets, and having been there for longer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Credence(bool, u64, Reverse<i32>);
+pub struct Credence(bool, u64, Duration);
 
 impl Plan {
     /// Whether an address's subscribers can be moved off it, while some others are `avoided` already. If not, says why.
@@ -57,13 +56,17 @@ impl Plan {
         if !flow.is_flow() || flow.is_resting() || flow.opener() != Side::Outside {
             return None;
         }
-        let left_ms = flow.deadline.millis_since(now);
+        let silent_for = self.silence_of(now, flow);
         let may_be_stray = match flow.protocol() {
             Protocol::Tcp => !flow.tcp.has_opened() && !flow.has_former(),
-            _ => {
-                i64::from(self.idle_timeout(flow).millis()) - i64::from(left_ms) >= silence.as_millis() as i64
-            }
+            _ => silent_for >= silence,
         };
-        may_be_stray.then(|| Credence(!flow.is_unattended(), flow.packets(), Reverse(left_ms)))
+        may_be_stray.then(|| Credence(!flow.is_unattended(), flow.packets(), silent_for))
+    }
+
+    /// Since the last packet that prolonged a flow.
+    pub fn silence_of<L: Layout>(&self, now: ShardTime, flow: &Flow<L>) -> Duration {
+        let millis = i64::from(self.idle_timeout(flow).millis()) - i64::from(flow.deadline.millis_since(now));
+        Duration::from_millis(millis.max(0) as u64)
     }
 }

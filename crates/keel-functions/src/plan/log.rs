@@ -102,6 +102,9 @@ fn check_protocol(log: &LogSettings) -> Result<(), SettingsError> {
         _ if log.collector.is_none() && !log.protocol.is_default() => {
             error("log.protocol", "is set without `log.collector`", "set that too")
         }
+        _ if log.templates.is_some() && !log.protocol.is_syslog() => {
+            error("log.templates", "would not be used", "set `log.protocol` to one of syslog's, or remove it")
+        }
         (true, None) => error(
             "log.protocol",
             "is \"syslog-tls\" without `log.tls.ca_file`",

@@ -314,6 +314,8 @@ pub struct LogSettings {
     pub protocol: CollectorProtocol,
     /// For [`CollectorProtocol::SyslogTls`].
     pub tls: Option<CollectorTls>,
+    /// The text of syslog's messages, in place of JSON.
+    pub templates: Option<LogTemplates>,
     /// Events in the whole cluster that may wait for a disk or the collector.
     pub backlog: usize,
     /// Older files are deleted.
@@ -338,6 +340,8 @@ pub enum CollectorProtocol {
     SyslogTcp,
     /// RFC 5424 and RFC 5425.
     SyslogTls,
+    /// RFC 5424 and RFC 5426.
+    SyslogUdp,
 }
 
 fn is_usual_keep_flows_hours(hours: &u32) -> bool {
@@ -347,12 +351,28 @@ fn is_usual_keep_flows_hours(hours: &u32) -> bool {
 impl CollectorProtocol {
     /// Whether nothing acknowledges what is sent.
     pub fn is_udp(self) -> bool {
-        matches!(self, Self::IpfixUdp | Self::Netflow9Udp)
+        matches!(self, Self::IpfixUdp | Self::Netflow9Udp | Self::SyslogUdp)
+    }
+
+    pub(crate) fn is_syslog(self) -> bool {
+        matches!(self, Self::SyslogTcp | Self::SyslogTls | Self::SyslogUdp)
     }
 
     pub(crate) fn is_default(&self) -> bool {
         *self == Self::default()
     }
+}
+
+/// For each kind of event, some text with `{field}` in it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LogTemplates {
+    /// For a block of ports that is assigned or released.
+    pub block: Option<String>,
+    /// For a flow that opens.
+    pub flow: Option<String>,
+    /// For a RADIUS message.
+    pub account: Option<String>,
 }
 
 /// The PEM files for TLS towards a collector.
@@ -382,6 +402,7 @@ impl Default for LogSettings {
             collector: None,
             protocol: CollectorProtocol::default(),
             tls: None,
+            templates: None,
             backlog: 1_000_000,
             keep_days: None,
             keep_flows_hours: 24,

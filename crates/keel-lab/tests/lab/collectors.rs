@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use keel_lab::addresses::{SUBSCRIBERS, Side, host};
 use keel_lab::cluster::{issue_certificates, node_name};
 use keel_lab::system::{command, run, wait};
@@ -94,7 +94,15 @@ fn nfdump_learns_of_every_block_by_netflow() -> Result<()> {
     survive(&lab, &nfcapd(&lab)?, || {
         let names = ["t_event", "nat_event_id", "src4_addr", "src4_xlt_ip", "pblock_start", "pblock_end"];
         nfdump(&lab)?.iter().map(|it| record(it, names)).collect()
-    })
+    })?;
+    let count_in = |minutes: [i64; 2]| -> Result<usize> {
+        let [from, until] =
+            minutes.map(|it| (Timestamp::now() + SignedDuration::from_mins(it)).strftime("%Y/%m/%d.%T"));
+        let words = ["-q", "-o", "fmt:%sa", "-R", &path(&lab, "nfdump"), "-t", &format!("{from}-{until}")];
+        Ok(run(command("nfdump").env("TZ", "UTC").args(words))?.matches("100.64.").count())
+    };
+    assert!(count_in([-30, 1])? >= 500 && count_in([-60, -30])? == 0);
+    Ok(())
 }
 
 /// Version 1.7.1 discards the ports.

@@ -18,7 +18,7 @@ fn lasting() -> Table {
         nat.port_block = 10
         nat.port_rest_s = 7.0
         path = { mtu = 1300, clamp_mss = false, icmp_errors = false, icmp_source = "192.0.2.1" }
-        log = { directory = "blocks", collector = "192.0.2.50:4739", keep_days = 9, keep_flows_hours = 9, protocol = "syslog-tls", tls = { ca_file = "a", cert_file = "b", key_file = "c" } }
+        log = { directory = "blocks", collector = "192.0.2.50:4739", keep_days = 9, keep_flows_hours = 9, protocol = "syslog-tls", templates = { block = "a", flow = "b", account = "c" }, tls = { ca_file = "a", cert_file = "b", key_file = "c" } }
     }
 }
 
@@ -132,10 +132,19 @@ fn plan_of(changes: Table) -> Arc<Plan> {
 fn these_tests_leave_out_no_setting_of_the_network_functions() {
     let files = [merged(merged(lasting(), policy()), ipv6_policy()), realms(), placed()].map(Value::from);
     for setting in every_setting() {
-        let is_the_nodes =
-            ["based_on_version", "node.", "cluster.", "etcd.", "wire.", "bgp.", "floods.", "fencing."]
-                .iter()
-                .any(|it| setting.starts_with(it));
+        let is_the_nodes = [
+            "based_on_version",
+            "node.",
+            "cluster.",
+            "etcd.",
+            "wire.",
+            "bgp.",
+            "floods.",
+            "radius.",
+            "fencing.",
+        ]
+        .iter()
+        .any(|it| setting.starts_with(it));
         let value = files.iter().find_map(|file| {
             setting.split('.').try_fold(file, |table, key| table.get(0).unwrap_or(table).get(key))
         });

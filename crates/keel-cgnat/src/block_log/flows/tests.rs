@@ -14,8 +14,8 @@ use tokio::net::TcpListener;
 
 use super::segment::{Cursor, HEADER_LEN};
 use super::*;
-use crate::block_log::collector::Connection;
 use crate::block_log::fixtures::{Scratch, contacts, credentials, flow_event, plan, registration};
+use crate::block_log::format::Connection;
 use crate::block_log::format::Format;
 use crate::block_log::replay::KEPT;
 use crate::block_log::transport::Transport;
@@ -98,6 +98,10 @@ impl Transport for Line {
 }
 
 impl Format for Line {
+    fn accounts(&mut self, _: u64, _: &[crate::block_log::Report]) -> Vec<Vec<u8>> {
+        Vec::new()
+    }
+
     fn probe(&mut self, _: u64) -> Vec<u8> {
         vec![0]
     }

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use jiff::Timestamp;
 use serde_json::{Value, json};
 
+use super::account;
 use super::question::Question;
-use crate::block_log::{Answer, Excerpt, Holding, Search, Subject};
+use crate::block_log::{Answer, Attribution, Excerpt, FindReports, Found, Holding, Search, Subject};
 use crate::process::calendar_ms;
 
 /// The exit status when the log proves that nobody had the port. 1 is for an error, and 2 for a wrong argument.
@@ -18,6 +20,8 @@ pub(super) struct Finding {
     /// For a port, the first and the last of its block, by the log that is nearest to the time.
     ports: Option<[u16; 2]>,
     pub answer: Answer,
+    /// For each of its holders, unless there is no log of accounts.
+    attributions: Vec<Attribution>,
     /// Each with the reason.
     pub nodes_not_searched: BTreeSet<String>,
     pub damage: BTreeSet<String>,
@@ -40,7 +44,25 @@ impl Finding {
     }
 
     pub fn new(question: Question, answer: Answer) -> Self {
-        Self { question, ports: None, answer, nodes_not_searched: BTreeSet::new(), damage: BTreeSet::new() }
+        Self {
+            question,
+            ports: None,
+            answer,
+            attributions: Vec::new(),
+            nodes_not_searched: BTreeSet::new(),
+            damage: BTreeSet::new(),
+        }
+    }
+
+    /// Finds each holder's account, for as much of the time asked about as it had its ports.
+    pub async fn add_accounts(&mut self, search: impl AsyncFn(&FindReports) -> Found) {
+        let (start, end) = self.question.times().into_inner();
+        let within = |time: Timestamp| (time.as_millisecond().max(0) as u64).clamp(start, end);
+        for Holding { subscriber, since, until, .. } in &self.answer.holders {
+            let times = within(*since)..=until.map_or(end, within).max(within(*since));
+            let Some(attribution) = Attribution::find(*subscriber, &times, &search).await else { return };
+            self.attributions.push(attribution);
+        }
     }
 
     /// The answer in a word, and as an exit status.
@@ -60,6 +82,10 @@ impl Finding {
             Subject::Address(address) => (Some(address), None, None),
             Subject::Subscriber(address) => (None, None, Some(keel_functions::Realm::written(address))),
         };
+        let mut holders = Vec::from_iter(holders.iter().map(|it| json!(it)));
+        for (holder, Attribution { account, sessions }) in holders.iter_mut().zip(&self.attributions) {
+            (holder["account"], holder["sessions"]) = (json!(account), json!(sessions));
+        }
         json!({
             "address": address, "port": port, "subscriber": subscriber, "at": at, "until": until,
             "first_port": self.ports.map(|[first, _]| first), "last_port": self.ports.map(|[_, last]| last),
@@ -73,9 +99,11 @@ impl Finding {
         let Answer { holders, possible_holders, gap } = &self.answer;
         let (subject, when, mut lines) = (self.question.subject, self.question.when(), Vec::new());
         let ports = |it: &Holding| format!("{}:{}-{}", it.address, it.first_port, it.last_port);
-        for holding @ Holding { subscriber, since, until, .. } in holders {
+        for (place, holding @ Holding { subscriber, since, until, .. }) in holders.iter().enumerate() {
             let until = until.map_or(String::new(), |until| format!(" until {until}"));
             lines.push(format!("{subscriber} had {} from {since}{until}", ports(holding)));
+            let of_account = self.attributions.get(place).into_iter().flat_map(account::sentences);
+            lines.extend(of_account.map(|it| format!("  {it}")));
         }
         let (unknown, nothing) = match (subject, holders.is_empty()) {
             (Subject::Subscriber(_), true) => {

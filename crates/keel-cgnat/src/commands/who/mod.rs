@@ -1,8 +1,10 @@
 //! `keel who`.
 
 mod abbreviations;
+mod account;
 mod finding;
 mod inquiry;
+mod notices;
 mod question;
 mod sheet;
 mod source;
@@ -48,6 +50,7 @@ pub struct Who {
     #[arg(long, value_name = "ADDRESS", group = "about", value_parser = Subject::subscriber)]
     subscriber: Option<Subject>,
     /// Answer each question in this file: CSV with a header such as address,port,time, or lines with an address and a time.
+    /// It may also be an XARF or ACNS notice, or a report of Shadowserver's.
     #[arg(long, group = "about", conflicts_with = "at")]
     file: Option<PathBuf>,
     /// A column of that file that is no part of the question, and is only repeated with each answer. May be repeated.
@@ -105,9 +108,13 @@ impl Who {
         Ok((text, finding.verdict().1))
     }
 
+    fn rows_in(&self, bytes: &[u8]) -> Result<Vec<Row>> {
+        let notices = notices::read(&encoding_rs::UTF_8.decode(bytes).0, &self.clock);
+        notices.unwrap_or_else(|| sheet::read(bytes, &self.clock, &self.note))
+    }
+
     fn answer_file(&self, file: &Path, config: &Path) -> Result<(String, u8)> {
-        let rows =
-            fs::read(file).map_err(Into::into).and_then(|bytes| sheet::read(&bytes, &self.clock, &self.note));
+        let rows = fs::read(file).map_err(Into::into).and_then(|bytes| self.rows_in(&bytes));
         let mut rows = rows.with_context(|| file.display().to_string())?;
         rows.iter_mut().for_each(|row| row.question.shards = self.shards);
         let findings = block_on(

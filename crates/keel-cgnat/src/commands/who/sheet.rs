@@ -267,7 +267,7 @@ fn list(text: &str, clock: &Clock) -> Rows {
         .collect()
 }
 
-fn external(address: &str, port: Option<&str>) -> Result<Subject, String> {
+pub(super) fn external(address: &str, port: Option<&str>) -> Result<Subject, String> {
     // Some programs write whole numbers so, once a column has an empty cell.
     let port = port.map(|port| port.strip_suffix(".0").unwrap_or(port));
     let text = port.map_or(address.to_owned(), |port| format!("{address}:{port}"));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use keel_functions::Plan;
+use tokio::task::spawn_blocking;
 
 use super::finding::Finding;
 use super::inquiry::{Inquiry, NO_SUCH_PORT};
@@ -30,11 +31,17 @@ impl Source {
     pub async fn search(self, question: Question) -> Result<Finding> {
         match self {
             Self::Cluster(cluster) => {
-                Inquiry { client: &cluster.0, summary: &cluster.1, question }.run().await
+                let (client, summary) = &*cluster;
+                let mut finding = Inquiry { client, summary, question }.run().await?;
+                finding.add_accounts(async |it| client.reports(summary, it).await).await;
+                Ok(finding)
             }
             Self::Archive(archive, plan) => {
-                tokio::task::spawn_blocking(move || search_archive(&archive, plan.as_deref(), question))
-                    .await?
+                let files = archive.clone();
+                let mut finding =
+                    spawn_blocking(move || search_archive(&files, plan.as_deref(), question)).await??;
+                finding.add_accounts(async |it| archive.reports(it)).await;
+                Ok(finding)
             }
         }
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use keel_functions::{Flow, Layout, Middlebox, SubscriberId};
 use keel_node::node::Handle;
-use keel_state::ShardId;
+use keel_state::{ShardId, Side};
 use tracing::info;
 
 use crate::node::walk;
@@ -63,7 +63,8 @@ pub(super) async fn make_room<L: Layout>(
             strays.entry(flow.subscriber()).or_default().push((credence, *flow));
         }
     };
-    walk::records(&node, shard, note).await?;
+    walk::records(&node, shard, walk::BETWEEN_PIECES, |it: &Flow<L>| it.opener() == Side::Outside, note)
+        .await?;
     let mut flows = Vec::new();
     for mut strays in strays.into_values() {
         strays.sort_unstable_by_key(|&(credence, _)| credence);

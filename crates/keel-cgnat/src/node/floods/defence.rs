@@ -195,8 +195,10 @@ impl Defence {
     /// They would get no answer, and while they last their mappings keep new flows on the address. `None` unless this node owns it.
     async fn end_flows<L: Layout>(&self, address: Ipv4Addr) -> Option<()> {
         let (shard, mut flows) = (within(&*self.node.plan()).shard_of_external(address)?, Vec::new());
-        let note = |_, flow: &Flow<L>| flows.extend(flow.is_live_on(address).then_some(*flow));
-        walk::records(&self.node, shard, note).await?.then_some(())?;
+        let is_on_it = move |flow: &Flow<L>| flow.is_live_on(address);
+        walk::records(&self.node, shard, walk::BETWEEN_PIECES, is_on_it, |_, flow| flows.push(*flow))
+            .await?
+            .then_some(())?;
         let ended = walk::end(&self.node, shard, &flows, Middlebox::end).await?;
         info!(%address, ended, "the flows of a blackholed address have been ended");
         Some(())
