@@ -24,7 +24,12 @@ impl FlowCounts {
     /// Counts a flow in, with a `step` of 1, or out, with -1.
     #[inline(always)]
     pub fn count<L: Layout>(&mut self, flow: &Flow<L>, step: i32) {
-        let count = if flow.counts_as_closed() { &mut self.closed } else { &mut self.live };
+        self.count_as(flow.counts_as_closed(), step);
+    }
+
+    #[inline(always)]
+    pub fn count_as(&mut self, is_closed: bool, step: i32) {
+        let count = if is_closed { &mut self.closed } else { &mut self.live };
         *count = count.strict_add_signed(step);
     }
 }
@@ -133,13 +138,14 @@ impl Subscribers {
     #[inline(always)]
     pub fn add_record(&mut self, id: SubscriberId) -> &mut Subscriber {
         let at = self.find(id, self.home(id));
-        if self.entries[at].records == 0 {
-            assert!(self.has_room(), "an owner admitted more than {} subscribers", self.capacity);
-            self.entries[at] = Subscriber { id, ..FromZeros::new_zeroed() };
+        let (has_room, entry) = (self.has_room(), &mut self.entries[at]);
+        if entry.records == 0 {
+            assert!(has_room, "an owner admitted more than {} subscribers", self.capacity);
+            *entry = Subscriber { id, ..FromZeros::new_zeroed() };
             (self.len, self.unused) = (self.len + 1, self.unused - 1);
         }
-        self.entries[at].records += 1;
-        &mut self.entries[at]
+        entry.records += 1;
+        entry
     }
 
     /// A subscriber that is known to have a record.
@@ -153,9 +159,10 @@ impl Subscribers {
     #[inline(always)]
     pub fn remove_record(&mut self, id: SubscriberId, give_back: impl FnOnce(&mut Subscriber)) {
         let at = self.find_known(id);
-        give_back(&mut self.entries[at]);
-        self.entries[at].records -= 1;
-        if self.entries[at].records == 0 {
+        let entry = &mut self.entries[at];
+        give_back(entry);
+        entry.records -= 1;
+        if entry.records == 0 {
             (self.len, self.unused) = (self.len - 1, self.unused + 1);
             self.close_gap(at);
         }

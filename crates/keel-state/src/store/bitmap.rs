@@ -20,6 +20,12 @@ impl Bitmap {
         Self { words: Flat::with_reserve(0, len.div_ceil(64)), len }
     }
 
+    /// How many bits it has.
+    #[inline(always)]
+    pub fn bits(&self) -> usize {
+        self.len
+    }
+
     pub fn touch(&mut self) {
         self.words.touch();
     }

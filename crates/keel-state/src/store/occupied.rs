@@ -35,12 +35,17 @@ impl Occupied {
     }
 
     /// The first vacant slot at or after `from`, which must be one of the table's.
-    #[inline]
+    #[inline(always)]
     pub fn next_vacant(&self, from: usize) -> Option<usize> {
         match !self.slots.word_of(from) >> (from % WORD) {
-            0 => self.slots.next(self.full_words.next(from / WORD + 1, false)? * WORD, false),
-            _ => self.slots.next(from, false),
+            0 => self.next_vacant_beyond(from / WORD),
+            vacant => Some(from + vacant.trailing_zeros() as usize).filter(|&slot| slot < self.slots.bits()),
         }
+    }
+
+    #[inline(never)]
+    fn next_vacant_beyond(&self, word: usize) -> Option<usize> {
+        self.slots.next(self.full_words.next(word + 1, false)? * WORD, false)
     }
 }
 
