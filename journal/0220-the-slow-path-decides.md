@@ -24,7 +24,7 @@ Instructions for one packet, by callgrind. "Whole" includes the key's comparison
 | Step | Before | After |
 |---|---|---|
 | Plain TCP, whole, with the record copied, changed by the tracker and subtracted | 477 | 488 |
-| The function alone, with the key, once the change was stated field by field and the packet rewritten first. Read from the listings | about 240 | about 185 |
+| From that attempt to stating the change field by field, with the packet rewritten first. The function alone, with the key, read from the listings | about 240 | about 185 |
 | A FIN in the function | 588 | 324 |
 | A SYN-ACK in the function, without its options | 456 | 329 |
 | The handshake's last segment | 336 | 277 |

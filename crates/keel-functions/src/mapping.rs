@@ -62,11 +62,13 @@ pub(crate) fn of<L: Layout>(
     protocol: Protocol,
     inside: L::End,
 ) -> Option<(Slot, SharedPort<L>)> {
-    SharedPort::find(
-        state,
-        Side::Inside,
-        &Flow::aside_for(inside, Class::Mapping, protocol as u8, [ANYONE; 2]),
-    )
+    SharedPort::find(state, Side::Inside, &sought(protocol, inside))
+}
+
+/// A record with the key that it has for packets from inside.
+#[inline(always)]
+pub(crate) fn sought<L: Layout>(protocol: Protocol, inside: L::End) -> Flow<L> {
+    Flow::aside_for(inside, Class::Mapping, protocol as u8, [ANYONE; 2])
 }
 
 /// The mapping of a flow's inside endpoint, found with no transaction.

@@ -454,6 +454,10 @@ impl<L: Layout> BurstFunction for Spy<L> {
         self.middlebox.prepare(occupancy, &class.parsed, step, fetches);
     }
 
+    fn second_key(&self, occupancy: &Occupancy, class: &Classified<Self::Parsed, L::Key>) -> Option<L::Key> {
+        self.middlebox.second_key(occupancy, &class.parsed)
+    }
+
     fn may_close(&self, class: &Self::Parsed) -> bool {
         self.middlebox.may_close(&class.parsed)
     }

@@ -1,13 +1,13 @@
 //! The middlebox as the engine's bursts see it.
 
 use keel_packet::Ordinary;
-use keel_state::{Added, BurstFunction, Classified, Exit, Fetches, InPlace, PacketRef, Plain, Side};
+use keel_state::{Added, BurstFunction, Classified, Exit, Fetches, InPlace, PacketRef, Plain, Record, Side};
 
 use super::Middlebox;
 use super::classify::{Parsed, Path, as_unusual};
 use super::refit;
 use crate::kinds;
-use crate::{DropReason, Flow, Layout, Occupancy, flow};
+use crate::{DropReason, Flow, Layout, Occupancy, flow, mapping};
 
 impl<L: Layout> BurstFunction for Middlebox<L> {
     const PLAIN_KINDS: u8 = kinds::PLAIN;
@@ -80,6 +80,19 @@ impl<L: Layout> BurstFunction for Middlebox<L> {
             (.., 0) => occupancy.prepare_for(subscriber, fetches),
             _ => occupancy.prepare_port_for(subscriber, protocol, fetches),
         }
+    }
+
+    /// Where ports are shared, a new flow looks for the mapping of its inside end.
+    #[inline(always)]
+    fn second_key(&self, occupancy: &Occupancy, class: &Classified<Parsed, L::Key>) -> Option<L::Key> {
+        if !occupancy.has_mappings()
+            || class.parsed.side == Side::Outside
+            || class.parsed.path == Path::Unusual
+        {
+            return None;
+        }
+        let (source, protocol) = flow::source_and_protocol::<L>(class.key);
+        Some(mapping::sought::<L>(protocol, source).key(class.index))
     }
 
     #[inline]

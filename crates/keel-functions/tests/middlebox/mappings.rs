@@ -5,6 +5,7 @@ use std::net::SocketAddrV4;
 use etherparse::IpNumber;
 use keel_functions::DropReason::*;
 use keel_state::Side::{Inside, Outside};
+use keel_state::{BurstFunction, NetworkFunction, ShardId};
 
 use crate::icmp_errors::error;
 use crate::rig::Rig;
@@ -217,4 +218,15 @@ fn a_mapping_is_outdated_after_a_change_of_filtering_alone() {
         rig.open(CLIENT).unwrap();
         assert!(!is_outdated(&rig), "from {old} to {new}");
     }
+}
+
+#[test]
+fn the_second_key_of_a_new_flow_is_that_of_the_mapping_which_it_will_join() {
+    let mut rig = Rig::new("nat.mapping = 'endpoint-independent'");
+    let external = rig.open(CLIENT).unwrap();
+    let (function, store) = (rig.pair.owner().function(), rig.pair.owner().store(ShardId(0)).unwrap());
+    let class = function.classify(Inside, &udp(CLIENT, with_port(SERVER, 9))).unwrap();
+    let key = function.second_key(store.derived(), &class).unwrap();
+    let found = store.record_with(class.index, key).unwrap();
+    assert_eq!((found.is_flow(), found.external()), (false, external));
 }

@@ -167,6 +167,9 @@ impl<F: BurstFunction> Engine<F> {
                     store.fetch_overflow(class.index, store.hash(class.key), fetches);
                     if may_open {
                         self.function.prepare(store.derived(), class, 0, fetches);
+                        if let Some(key) = self.function.second_key(store.derived(), class) {
+                            store.fetch_bucket(class.index, store.hash(key), fetches);
+                        }
                     }
                 }
             }
@@ -183,6 +186,9 @@ impl<F: BurstFunction> Engine<F> {
                 }
                 if may_open && *guess == Guess::NONE {
                     self.function.prepare(store.derived(), class, 1, fetches);
+                    if let Some(key) = self.function.second_key(store.derived(), class) {
+                        store.guess_again(class.index, store.hash(key));
+                    }
                 }
             }
             fetches.start();

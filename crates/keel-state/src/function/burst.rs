@@ -1,6 +1,6 @@
 //! What a function may add to make the packet path fast: prefetching, parking, and the fast path.
 
-use crate::{Added, ClassifiedBy, Exit, Fetches, InPlace, NetworkFunction, PacketRef, Plain, Side};
+use crate::{Added, ClassifiedBy, Exit, Fetches, InPlace, NetworkFunction, PacketRef, Plain, Record, Side};
 
 /// A function as the [`Engine`](crate::Engine) runs it. Every method has a default, with which each packet goes whole to its
 /// owner and through [`process`](NetworkFunction::process).
@@ -57,6 +57,16 @@ pub trait BurstFunction: NetworkFunction {
         _step: usize,
         _fetches: &mut Fetches,
     ) {
+    }
+
+    /// For such a packet: the key of another record that `process` will look for in the same index, which is then prefetched too.
+    #[inline(always)]
+    fn second_key(
+        &self,
+        _derived: &Self::Derived,
+        _class: &ClassifiedBy<Self>,
+    ) -> Option<<Self::Record as Record>::Key> {
+        None
     }
 
     /// Whether a packet may cut its record's life short, as a TCP FIN does. That touches the timers and the derived

@@ -127,6 +127,12 @@ impl Index {
         Search { bucket, tag_mask: self.tag_mask, tag: self.tag(hash) }
     }
 
+    /// Adds the bucket where a search begins.
+    #[inline(always)]
+    pub fn fetch_home(&self, hash: u64, fetches: &mut Fetches) {
+        fetches.add(&self.buckets, self.home(hash));
+    }
+
     /// Adds the bucket that a search would go on to, if it would. The home bucket should be in the cache by now.
     #[inline]
     pub fn fetch_overflow(&self, hash: u64, fetches: &mut Fetches) {
