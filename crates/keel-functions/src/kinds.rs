@@ -16,8 +16,12 @@ pub(crate) const ALL: [(Ordinary, Side); KINDS] = [
     (Datagram, Outside),
 ];
 
-/// A bit for each, by its number, that is neither a handshake's nor a close's.
-pub(crate) const PLAIN: u8 = 0b11 << number_of(Segment, Inside) | 0b11 << number_of(Datagram, Inside);
+/// In the same order. A handshake and a close take the turn of their connection's other segments.
+pub(crate) const TURNS: [Option<usize>; KINDS] = {
+    let [outbound, inbound] = [Some(number_of(Segment, Inside)), Some(number_of(Segment, Outside))];
+    let [sent, received] = [Some(number_of(Datagram, Inside)), Some(number_of(Datagram, Outside))];
+    [outbound, inbound, outbound, inbound, outbound, inbound, sent, received]
+};
 
 #[inline(always)]
 pub(crate) const fn number_of(kind: Ordinary, side: Side) -> usize {

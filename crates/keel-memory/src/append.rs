@@ -60,6 +60,13 @@ pub fn append_with<const N: usize>(buffer: &mut Vec<u8>, write: impl FnOnce(&mut
     }
 }
 
+/// Like `Vec::truncate`, but with no branch.
+#[inline(always)]
+pub fn shorten(buffer: &mut Vec<u8>, len: usize) {
+    // SAFETY: it grows no longer.
+    unsafe { buffer.set_len(len.min(buffer.len())) }
+}
+
 /// Copies `from` over the first bytes of `to`, as quickly.
 ///
 /// # Panics

@@ -21,7 +21,7 @@ use std::ptr::NonNull;
 
 use zerocopy::FromZeros;
 
-pub use self::append::{append, append_at, append_with, overwrite};
+pub use self::append::{append, append_at, append_with, overwrite, shorten};
 pub use self::chunk::{CHUNK_BYTES, Chunk};
 pub use self::fetches::Fetches;
 pub use self::packet_ref::PacketRef;

@@ -381,6 +381,27 @@ impl Buffer {
         Ok(())
     }
 
+    /// Writes what [`prepend`](Self::prepend) and then [`pad_to`](Self::pad_to) would, but leaves the frame as it is.
+    #[inline(always)]
+    pub fn surround<const N: usize, const LEAST: usize>(&mut self, front: &[u8; N]) -> Result<(), NoRoom> {
+        let mut grown = ManuallyDrop::new(Self { pool: self.pool, place: self.place });
+        grown.prepend(front)?;
+        grown.pad_to::<LEAST>()
+    }
+
+    /// Takes in what [`surround`](Self::surround) has written. It does not touch the frame.
+    ///
+    /// # Panics
+    /// If there is no room for that.
+    #[inline(always)]
+    pub fn take_in<const N: usize, const LEAST: usize>(&mut self) {
+        let (start, len) = (self.start().checked_sub(N), (self.len() + N).max(LEAST));
+        self.set_frame(
+            start.filter(|start| start + len <= self.pool.size).expect("it has been surrounded"),
+            len,
+        );
+    }
+
     /// Copies bytes to the end of the frame.
     #[inline]
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), NoRoom> {

@@ -402,7 +402,7 @@ impl<L: Layout> Spy<L> {
 
 #[deny(clippy::missing_trait_methods)]
 impl<L: Layout> BurstFunction for Spy<L> {
-    const PLAIN_KINDS: u8 = Middlebox::<L>::PLAIN_KINDS;
+    const TURNS: [Option<usize>; keel_state::KINDS] = Middlebox::<L>::TURNS;
 
     fn reads_payload(&self, packet: &[u8]) -> bool {
         self.middlebox.reads_payload(packet)

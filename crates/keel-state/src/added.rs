@@ -13,15 +13,6 @@ const WORD: usize = size_of::<u32>();
 pub struct Added(pub [u32; RECORD_BYTES / WORD]);
 
 impl Added {
-    /// This change and then another.
-    #[inline(always)]
-    pub(crate) fn and(mut self, next: Self) -> Self {
-        for at in 0..self.0.len() {
-            self.0[at] = self.0[at].wrapping_add(next.0[at]);
-        }
-        self
-    }
-
     /// Makes the change.
     #[inline(always)]
     pub fn apply_to<R: Record>(self, record: &mut R) {

@@ -37,8 +37,13 @@ impl<L: FromBytes + IntoBytes + Immutable> PacketQueue<L> {
 
     #[inline]
     pub fn has_room_for(&self, packet: &[u8]) -> bool {
-        packet.len() <= u16::MAX.into()
-            && (self.bytes.len() - self.head + Self::OVERHEAD + packet.len()) as isize <= self.limit
+        packet.len() <= u16::MAX.into() && self.has_room_for_all(1, packet.len())
+    }
+
+    /// Whether so many `packets` would fit, which have so many `bytes` together.
+    #[inline(always)]
+    pub fn has_room_for_all(&self, packets: usize, bytes: usize) -> bool {
+        (self.bytes.len() - self.head + packets * Self::OVERHEAD + bytes) as isize <= self.limit
     }
 
     /// Counts so many `packets` that wait elsewhere against its limit, as if they and their `bytes` were here.
@@ -70,6 +75,12 @@ impl<L: FromBytes + IntoBytes + Immutable> PacketQueue<L> {
             }
         }
         Ok(())
+    }
+
+    /// Queues a label with no bytes.
+    #[inline(always)]
+    pub fn push_label(&mut self, label: L) {
+        let Ok(()) = self.push(&[], |_| Ok::<_, std::convert::Infallible>(label));
     }
 
     /// Changes the newest packet, which has `len` bytes.

@@ -5,9 +5,10 @@
 //!
 //! Records are subtracted in 32-bit words, so a counter that carries into its upper half still fits.
 
+use std::hint::select_unpredictable;
 use std::marker::PhantomData;
 
-use wide::{bytemuck::cast, u8x16, u32x8};
+use wide::{bytemuck::cast, u8x16, u16x8, u32x8};
 
 use crate::decode::Malformed;
 use crate::delta::{RECORD_BYTES, halves, with_halves};
@@ -101,7 +102,7 @@ impl<'a> ShortDelta<'a> {
 
     /// The same for a change that was stated.
     #[inline(always)]
-    pub fn stated<R: Record>(Added(mut words): Added, kind: usize) -> Option<([u8; ROOM], usize)> {
+    pub fn stated<R: Record>(Added(mut words): Added, kind: usize) -> Option<Stated> {
         let (offsets, mut packed) = (R::USUAL_CHANGES[kind], [0u64; 2]);
         for at in 0..ROOM / 2 {
             if let Some(&offset) = offsets.get(at) {
@@ -111,7 +112,7 @@ impl<'a> ShortDelta<'a> {
             }
         }
         let others = words.into_iter().fold(0, |others, word| others | word);
-        (!offsets.is_empty() && others == 0).then(|| (cast(packed), 2 * offsets.len()))
+        (!offsets.is_empty() && others == 0).then(|| Stated(cast(packed)))
     }
 
     /// Takes one off the front of `bytes`. Its `kind` is less than [`NAMEABLE`].
@@ -143,6 +144,39 @@ impl<'a> ShortDelta<'a> {
         };
         let spread = |at: usize| packed.shuffle(cast(Tables::<R>::shape(self.kind).spread[at]));
         [cast([spread(0), spread(1)]), cast([spread(2), spread(3)])]
+    }
+}
+
+/// A short delta that is yet to be written.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stated(u16x8);
+
+impl Stated {
+    /// Whether its sum with the `next` is a short delta too. The lower half of a word must not carry, and the upper may wrap.
+    #[inline(always)]
+    pub fn has_room_for<R: Record>(self, next: Self, kind: usize) -> bool {
+        let is_upper = |at: usize| R::USUAL_CHANGES[kind].get(at).is_some_and(|offset| offset % 4 != 0);
+        let uppers = u16x8::from(std::array::from_fn(|at| if is_upper(at) { u16::MAX } else { 0 }));
+        let is_exact = (self.0 + next.0).simd_eq(self.0.saturating_add(next.0));
+        cast::<_, u8x16>(is_exact | uppers).all()
+    }
+
+    /// Itself, or else no change. It has no branch.
+    #[inline(always)]
+    pub fn kept_if(self, is_kept: bool) -> Self {
+        Self(self.0 & u16x8::splat(select_unpredictable(is_kept, u16::MAX, 0)))
+    }
+
+    /// It must [have room](Self::has_room_for).
+    #[inline(always)]
+    pub fn plus(self, next: Self) -> Self {
+        Self(self.0 + next.0)
+    }
+
+    /// Its bytes, and how many of them count.
+    #[inline(always)]
+    pub fn packed<R: Record>(self, kind: usize) -> ([u8; ROOM], usize) {
+        (cast(self.0), Tables::<R>::length(kind))
     }
 }
 

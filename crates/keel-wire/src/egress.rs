@@ -4,13 +4,15 @@ use std::net::Ipv6Addr;
 use std::ops::BitAnd;
 
 use ipnet::IpNet;
-use keel_memory::PacketRef;
-use keel_packet::{ipv4, ipv6, label, vxlan};
-use keel_state::{Released, ReleasedFrames, Side, Tally, Time};
+use keel_memory::{Buffer, PacketRef};
+use keel_packet::{ethernet, ipv4, ipv6, label, vxlan};
+use keel_stages::Stage;
+use keel_state::{Addressing, Released, ReleasedFrames, Side, Tally, Time};
 
 use super::frames::{FRAMING, NextHop, framing};
 use super::sockets::{Exit, Outlet};
 use crate::Counter;
+use crate::rings::BURST;
 use crate::rings::vlans::TAG_LEN;
 use crate::send_queue::SendQueue;
 use crate::settings::{RealmNumbers, Wire};
@@ -47,22 +49,44 @@ struct Routes {
 }
 
 impl Routes {
-    /// A hash of a packet's two addresses, and its way.
     #[inline(always)]
-    fn find(&self, side: Side, packet: &[u8]) -> Option<(u32, &Way)> {
-        if let Some((source, destination)) = ipv6::addresses(packet) {
-            return choose(
-                &self.ipv6[side as usize],
-                destination.to_bits(),
-                fold(source) ^ fold(destination),
-            );
-        }
-        let (source, destination) = (ipv4::source(packet)?.to_bits(), ipv4::destination(packet)?.to_bits());
-        choose(&self.ipv4[side as usize], destination, source ^ destination)
+    fn of(&self, side: Side) -> RoutesOfSide<'_> {
+        RoutesOfSide { ipv4: &self.ipv4[side as usize], ipv6: &self.ipv6[side as usize] }
     }
 }
 
-/// The hash that [`Routes::find`] gives.
+#[derive(Clone, Copy)]
+struct RoutesOfSide<'a> {
+    ipv4: &'a [Route<u32>],
+    ipv6: &'a [Route<u128>],
+}
+
+impl<'a> RoutesOfSide<'a> {
+    /// The Ethernet header of a packet's way.
+    #[inline(always)]
+    fn header_for(self, packet: &[u8]) -> Option<&'a [u8; ethernet::HEADER_LEN]> {
+        self.find(packet).and_then(|(_, (_, framing))| framing.last_chunk())
+    }
+
+    /// A hash of a packet's two addresses, and its way.
+    #[inline(always)]
+    fn find(self, packet: &[u8]) -> Option<(u32, &'a Way)> {
+        if let Some((source, destination)) = ipv6::addresses(packet) {
+            return choose(self.ipv6, destination.to_bits(), fold(source) ^ fold(destination));
+        }
+        let (source, destination) = (ipv4::source(packet)?.to_bits(), ipv4::destination(packet)?.to_bits());
+        choose(self.ipv4, destination, source ^ destination)
+    }
+}
+
+/// Released packets that are in their buffers, and have no Ethernet headers yet.
+struct Listed {
+    packets: Vec<Buffer>,
+    /// Of the oldest.
+    stale_at: Time,
+}
+
+/// The hash that [`RoutesOfSide::find`] gives.
 #[inline]
 pub(crate) fn hash_of_addresses(packet: &[u8]) -> Option<u32> {
     match ipv6::addresses(packet) {
@@ -81,8 +105,12 @@ pub struct Egress {
     wire: Wire,
     outlet: Outlet,
     routes: Routes,
+    /// It changes with the routes.
+    addressing: Addressing,
     /// On rings, each side's. A frame's ring is so known before its route is.
     interfaces: [usize; 2],
+    /// By side.
+    listed: [Listed; 2],
     realms: RealmNumbers,
     tally: Tally<Counter>,
 }
@@ -98,7 +126,9 @@ impl Egress {
             outlet,
             realms: wire.realm_numbers(),
             routes: Default::default(),
+            addressing: Addressing::default(),
             interfaces: [Side::Inside, Side::Outside].map(|side| wire.interface_number(side)),
+            listed: [(); 2].map(|()| Listed { packets: Vec::new(), stale_at: Time::NEVER }),
             tally: Tally::default(),
         }
     }
@@ -116,7 +146,7 @@ impl Egress {
             }
         }
         candidates.sort();
-        self.routes = Default::default();
+        (self.routes, self.addressing) = (Routes::default(), Addressing(self.addressing.0 + 1));
         for equals in candidates.chunk_by(|one, other| one.0 == other.0) {
             let (_, _, prefix, side) = equals[0].0;
             let routers = equals.iter().map(|&(_, way)| way).collect();
@@ -138,42 +168,108 @@ impl Egress {
     /// Queues a packet. It leaves when its train or burst is full, or at the next [`flush`](Self::flush).
     #[inline(always)]
     pub fn transmit(&mut self, packet: Released<'_>) {
+        self.finish_listed(packet.side());
         if self.wire.inside.realms && label::read(packet.bytes()).is_some() {
             return self.transmit_to_realm(packet.stale_at(), packet.into_packet());
         }
-        let routed = self.routes.find(packet.side(), packet.bytes());
+        let routed = self.routes.of(packet.side()).find(packet.bytes());
         let Some((flow, (exit, framing))) = routed else { return self.tally.count(Counter::DropNoRoute) };
         let stale_at = packet.stale_at();
         self.tally.add(Counter::BytesOut, packet.bytes().len());
         self.outlet.push(*exit, flow, framing, packet.into_packet(), stale_at, &mut self.tally);
     }
 
-    /// The same for packets that are in their buffers.
+    /// Writes the Ethernet headers of packets that are to be [released together](Self::transmit_all), if all can leave in their buffers.
     #[inline(never)]
+    pub fn address(&mut self, side: Side, packets: &mut [Buffer]) -> Option<Addressing> {
+        let (routes, interface) = (self.routes.of(side), self.interfaces[side as usize]);
+        let Outlet::Rings(rings) = &self.outlet else { return None };
+        let is_done = !self.has_labels(side)
+            && rings.address(
+                interface,
+                packets,
+                #[inline(always)]
+                |packet| routes.header_for(packet),
+            );
+        is_done.then_some(self.addressing)
+    }
+
+    /// A copy of a packet, in a buffer of the ring to `side`, if that has one.
+    #[inline(always)]
+    pub fn copy_to_buffer(&mut self, side: Side, packet: &[u8]) -> Option<Buffer> {
+        let Outlet::Rings(rings) = &mut self.outlet else { return None };
+        rings.copy_to_buffer(self.interfaces[side as usize], packet)
+    }
+
+    /// Whether a packet to this side may have a realm's label.
+    #[inline(always)]
+    fn has_labels(&self, side: Side) -> bool {
+        self.wire.inside.realms && side == Side::Inside
+    }
+
+    /// The same as [`transmit`](Self::transmit) for packets that are in their buffers. If they were [addressed](Self::address) by the
+    /// present routes, none is touched. Otherwise they are listed, and get their headers many at a time.
+    #[inline]
     pub fn transmit_all(&mut self, frames: ReleasedFrames<'_>) {
-        let (Outlet::Rings(rings), false) = (&mut self.outlet, self.wire.inside.realms) else {
-            return frames.packets().for_each(|packet| self.transmit(packet));
-        };
-        let mut bytes = 0;
-        for (side, packet, stale_at) in frames.buffers() {
-            let Some((_, (_, framing))) = self.routes.find(side, &packet) else {
-                std::hint::cold_path();
-                self.tally.count(Counter::DropNoRoute);
-                continue;
-            };
-            bytes += packet.len();
-            let header = framing.last_chunk().expect("it ends with that header");
-            rings.forward_buffer(self.interfaces[side as usize], header, packet, stale_at);
+        if frames.addressing() == Some(self.addressing) {
+            let (side, stale_at) = (frames.side(), frames.stale_at());
+            self.finish_listed(side);
+            let Outlet::Rings(rings) = &mut self.outlet else { unreachable!("only rings address any") };
+            let bytes = rings
+                .forward_addressed(self.interfaces[side as usize], stale_at, |burst| frames.move_to(burst));
+            return self.tally.add(Counter::BytesOut, bytes);
         }
+        if self.has_labels(frames.side()) || !matches!(self.outlet, Outlet::Rings(_)) {
+            return frames.for_each(|packet| self.transmit(packet));
+        }
+        let (side, listed) = (frames.side(), &mut self.listed[frames.side() as usize]);
+        listed.stale_at = listed.stale_at.min(frames.stale_at());
+        frames.move_to(&mut listed.packets);
+        if listed.packets.len() >= BURST {
+            self.forward_listed(side);
+        }
+    }
+
+    /// Gives the packets that are listed for a side to its ring, if there are any.
+    #[inline(always)]
+    fn finish_listed(&mut self, side: Side) {
+        if !self.listed[side as usize].packets.is_empty() {
+            self.forward_listed(side);
+        }
+    }
+
+    #[inline(never)]
+    fn forward_listed(&mut self, side: Side) {
+        let _stage = Stage::Release.enter();
+        let Outlet::Rings(rings) = &mut self.outlet else { unreachable!("only rings have any listed") };
+        let Listed { packets, stale_at } = &mut self.listed[side as usize];
+        let (routes, stale_at) = (self.routes.of(side), std::mem::replace(stale_at, Time::NEVER));
+        let (mut bytes, mut unrouted) = (0, 0);
+        rings.forward_all(
+            self.interfaces[side as usize],
+            packets,
+            stale_at,
+            #[inline(always)]
+            |packet| {
+                let header = routes.header_for(packet);
+                match header {
+                    Some(_) => bytes += packet.len(),
+                    None => unrouted += 1,
+                }
+                header
+            },
+        );
         self.tally.add(Counter::BytesOut, bytes);
+        self.tally.add(Counter::DropNoRoute, unrouted);
     }
 
     /// The same as [`transmit`](Self::transmit) for a packet that has [a realm's label](label::for_network). It goes to an inside router, in that VLAN or VNI.
     #[inline(never)]
     fn transmit_to_realm(&mut self, stale_at: Time, mut packet: PacketRef<'_>) {
         let labelled = label::read(&packet).filter(|&(number, _)| self.realms.contains(number));
-        let routed = labelled
-            .and_then(|(number, inner)| Some((number, inner.len(), self.routes.find(Side::Inside, inner)?)));
+        let routed = labelled.and_then(|(number, inner)| {
+            Some((number, inner.len(), self.routes.of(Side::Inside).find(inner)?))
+        });
         let Some((number, len, (flow, &(exit, mut framing)))) = routed else {
             return self.tally.count(Counter::DropNoRoute);
         };
@@ -192,6 +288,8 @@ impl Egress {
 
     /// Sends all that is queued.
     pub fn flush(&mut self) {
+        self.finish_listed(Side::Inside);
+        self.finish_listed(Side::Outside);
         self.outlet.flush(&mut self.tally);
     }
 

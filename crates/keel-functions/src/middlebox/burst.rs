@@ -10,7 +10,7 @@ use crate::kinds;
 use crate::{DropReason, Flow, Layout, Occupancy, flow, mapping};
 
 impl<L: Layout> BurstFunction for Middlebox<L> {
-    const PLAIN_KINDS: u8 = kinds::PLAIN;
+    const TURNS: [Option<usize>; keel_state::KINDS] = kinds::TURNS;
 
     #[inline(always)]
     fn reads_payload(&self, packet: &[u8]) -> bool {

@@ -56,7 +56,7 @@ impl<L: Layout> NetworkFunction for General<L> {
 
 /// It names the same kinds, so that the flows of a burst take their turns in the same order.
 impl<L: Layout> BurstFunction for General<L> {
-    const PLAIN_KINDS: u8 = Middlebox::<L>::PLAIN_KINDS;
+    const TURNS: [Option<usize>; keel_state::KINDS] = Middlebox::<L>::TURNS;
 
     pass_on! {
         fn ordinary_kind(&_, parsed: &Parsed) -> Option<usize>;

@@ -388,6 +388,10 @@ impl Output for Sockets {
         self.unemitted.push((packet.side(), packet.bytes().to_vec()));
     }
 
+    fn copy_to_buffer(&mut self, _: Side, packet: &[u8]) -> Option<Buffer> {
+        in_buffer(packet)
+    }
+
     fn sent_to_exit(&mut self, exit: Member, packet: &Released<'_>) {
         self.step.released.push((packet.side(), packet.bytes().to_vec(), self.heard_at));
         self.step.for_exits.push((exit, packet.side(), packet.bytes().to_vec()));

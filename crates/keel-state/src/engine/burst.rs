@@ -11,7 +11,7 @@ use super::{Engine, Role, Shard};
 use crate::message::Arrival;
 use crate::parked::Ticket;
 use crate::store::{Guess, Lookup};
-use crate::{BurstFunction, Classified, ClassifiedBy, Event, KINDS, Record, ShardId, Store, Time};
+use crate::{BurstFunction, Classified, ClassifiedBy, Event, Output, Record, ShardId, Store, Time};
 
 /// Packets whose lookups overlap. A lookup is two cache misses, and one at a time they would be most of a
 /// packet's cost. A place in a burst is one byte.
@@ -27,8 +27,6 @@ pub(super) struct Staged<'p, 'a, F: BurstFunction> {
     pub class: ClassifiedBy<F>,
     /// The slot that its record is probably in. An earlier packet of the burst may yet create or remove the record.
     pub guess: Guess,
-    /// How many packets come straight after it that are of its kind and are looked up in the same place. With it they are a *run*.
-    pub followers: u8,
 }
 
 type Burst<'p, 'a, F> = ArrayVec<Staged<'p, 'a, F>, BURST>;
@@ -64,15 +62,16 @@ impl<F: BurstFunction> Engine<F> {
         now: Time,
         arrivals: &mut [(impl Into<Arrival> + Copy, PacketRef<'_>)],
         shards: &[ShardId],
+        output: &mut impl Output,
     ) {
         self.refusal.at_owner.earn(shards.len());
         self.packet_counts.count(shards);
-        let (mut burst, mut heads, mut costly) = (Burst::new(), Places::NONE, Places::NONE);
+        let (mut burst, mut costly) = (Burst::new(), Places::NONE);
         self.stage::<ANY_PARKED>(arrivals, shards, &mut burst);
         let _stage = Stage::Lookup.enter();
-        self.look_up(&mut burst, &mut heads, &mut costly);
+        self.look_up(&mut burst, &mut costly);
         self.prepare(&mut burst, costly.listed());
-        self.dispatch::<ANY_PARKED>(now, &mut burst, heads.listed());
+        self.dispatch(now, &mut burst, output);
     }
 
     /// Stages the packets that pass the checks which need no state.
@@ -128,32 +127,24 @@ impl<F: BurstFunction> Engine<F> {
         }
     }
 
-    /// Guesses each packet's slot, and prefetches its record. Lists the `heads` of the runs, and the packets that are `costly`,
+    /// Guesses each packet's slot, and prefetches its record. Lists the packets that are `costly`,
     /// since they may open or close a flow.
     #[inline(never)]
-    fn look_up(&self, burst: &mut [Staged<'_, '_, F>], heads: &mut Places, costly: &mut Places) {
+    fn look_up(&self, burst: &mut [Staged<'_, '_, F>], costly: &mut Places) {
         let mut lookups = ArrayVec::<_, BURST>::new();
         lookups.extend(burst.iter().map(|Staged { shard, class, .. }| {
             let store = store_of(&self.shards, *shard);
             store.begin_lookup(class.index, store.hash(class.key))
         }));
         lookups.iter().rev().for_each(Lookup::prefetch_bucket);
-        let (mut next, mut followers) = ((0, 0, 0), 0);
         for (at, (staged, lookup)) in burst.iter_mut().zip(&lookups).enumerate().rev() {
-            let (guess, parsed) = (lookup.guess(), &staged.class.parsed);
-            let ((bucket, tag), kind) =
-                (lookup.place(), self.function.ordinary_kind(parsed).unwrap_or(KINDS));
-            let is_followed = (next.0 == bucket) & (next.1 == tag) & (next.2 == kind);
-            next = (bucket, tag, kind);
-            followers = (followers + 1) * u32::from(is_followed);
-            costly.push_front_if((guess == Guess::NONE) | self.function.may_close(parsed), at);
-            heads.first += usize::from(is_followed);
-            heads.push_front_if(true, at);
-            (staged.guess, staged.followers) = (guess, followers as u8);
+            staged.guess = lookup.guess();
+            costly.push_front_if(
+                (staged.guess == Guess::NONE) | self.function.may_close(&staged.class.parsed),
+                at,
+            );
         }
-        for &at in heads.listed() {
-            lookups[usize::from(at)].prefetch_record(burst[usize::from(at)].guess);
-        }
+        lookups.iter().zip(burst).for_each(|(lookup, staged)| lookup.prefetch_record(staged.guess));
     }
 
     /// Prefetches what else the `costly` packets will need.
@@ -201,14 +192,7 @@ impl<'p, 'a, F: BurstFunction> Staged<'p, 'a, F> {
     fn new(bytes: &'p mut PacketRef<'a>, is_parked: bool, shard: ShardId, class: ClassifiedBy<F>) -> Self {
         // Field by field, which spares it a copy through memory.
         let Classified { index, key, parsed } = class;
-        Self {
-            bytes,
-            is_parked,
-            shard,
-            class: Classified { index, key, parsed },
-            guess: Guess::NONE,
-            followers: 0,
-        }
+        Self { bytes, is_parked, shard, class: Classified { index, key, parsed }, guess: Guess::NONE }
     }
 }
 

@@ -1,167 +1,198 @@
-//! Takes a burst's packets down their paths, in a loop for each kind of packet.
+//! Takes a burst's packets down their paths, in a loop for each [turn](BurstFunction::TURNS).
 //!
-//! Kinds come mixed at random, so a branch on each packet's would be mispredicted half of the time. Different flows may so change
-//! places within a burst. The packets of one record never do, and none passes a packet that has no kind, such as a fragment.
+//! Different flows may so change places within a burst. The packets of one record never do: those that find it by one index have one
+//! key and so one turn, and no packet passes one for another index, or one that has no kind, such as a fragment.
 
 use std::hint::select_unpredictable;
 
-use arrayvec::ArrayVec;
 use keel_stages::Stage;
 
 use super::burst::{BURST, Staged};
 use super::{Engine, Role, Shard};
-use crate::owner::Packet;
-use crate::{BurstFunction, ClassifiedBy, Event, KINDS, Record, Slot, Time};
+use crate::owner::{Owner, Packet};
+use crate::run::Run;
+use crate::{BurstFunction, ClassifiedBy, Event, KINDS, Output, Record, Slot, Time};
 
-/// Each [plain kind](BurstFunction::PLAIN_KINDS) has a loop for runs of one flow, and one for packets that come alone, which do not pay for a run's loop. They take
-/// their turns by their numbers. Last, under this number, come the remaining packets in the order that they came.
-const IN_ORDER: usize = 2 * KINDS;
-/// Records share so many notes of the latest loop that has one of their packets.
-const NOTES: usize = 8 * BURST;
+/// The last turn is that of the packets which seem to have no record, or whose kind has no turn.
+const LAST: usize = KINDS;
 
-/// It is given the place of the first packet of each run that it is to take.
+/// It is given the places of the packets that it is to take.
 type Loop<F> = for<'p, 'a> fn(&mut Engine<F>, Time, &mut [Staged<'p, 'a, F>], &[u8]);
-/// Such places, for each turn.
-type Turns = [ArrayVec<u8, BURST>; IN_ORDER + 1];
+
+/// For each turn, the places of its packets.
+struct Turns {
+    places: [[u8; BURST]; LAST + 1],
+    lens: [usize; LAST + 1],
+}
 
 impl<'a, F: BurstFunction> Staged<'_, 'a, F> {
     #[inline(always)]
-    fn parts<const ANY_PARKED: bool>(&mut self) -> (Packet<'_, 'a>, &ClassifiedBy<F>) {
-        (Packet { bytes: self.bytes, is_parked: ANY_PARKED && self.is_parked }, &self.class)
+    fn parts(&mut self) -> (Packet<'_, 'a>, &ClassifiedBy<F>) {
+        (Packet { bytes: self.bytes, is_parked: self.is_parked }, &self.class)
     }
 }
 
 impl<F: BurstFunction> Engine<F> {
-    /// The `heads` are the first packets of its runs.
-    #[inline(always)]
-    pub(super) fn dispatch<const ANY_PARKED: bool>(
+    #[inline(never)]
+    pub(super) fn dispatch(
         &mut self,
         now: Time,
-        burst: &mut [Staged<'_, '_, F>],
-        heads: &[u8],
+        mut burst: &mut [Staged<'_, '_, F>],
+        output: &mut impl Output,
     ) {
         let _stage = Stage::Dispatch.enter();
-        // Packets with buffers come in runs, from one ring. Any in a burst that begins without one may be copied.
-        let loops = match burst.first() {
-            None => return,
-            Some(first) if !ANY_PARKED && first.bytes.has_buffer() => const { &loops::<F, false, true>() },
-            Some(_) => const { &loops::<F, ANY_PARKED, false>() },
-        };
-        let mut turns = Turns::default();
-        self.sort_by_kind(burst, heads, &mut turns);
-        for (run, heads) in loops.iter().zip(&turns).filter(|(_, heads)| !heads.is_empty()) {
-            run(self, now, burst, heads);
+        // Packets with buffers come in runs. Any in a burst that begins without one are copied.
+        let in_buffers = burst.first().is_some_and(|first| first.bytes.has_buffer());
+        if in_buffers {
+            let (packets, bytes) = (burst.len(), burst.iter().map(|staged| staged.bytes.len()).sum());
+            self.tell_owners(|owner| owner.begin_burst(packets, bytes));
         }
-        for &at in &turns[IN_ORDER] {
-            match self.loop_for(&burst[usize::from(at)]).and_then(|number| loops.get(number)) {
-                Some(run) => run(self, now, burst, &[at]),
-                None => self.process_run(now, run_at(burst, at)),
+        let loops = if in_buffers { const { &loops::<F, true>() } } else { const { &loops::<F, false>() } };
+        let mut turns = Turns { places: [[0; BURST]; LAST + 1], lens: [0; LAST + 1] };
+        while let [first, ..] = burst {
+            let mut taken = 1;
+            if self.function.ordinary_kind(&first.class.parsed).is_none() {
+                self.process(now, first);
+            } else {
+                taken = self.sort_into_turns(burst, &mut turns);
+                for ((take, places), len) in loops.iter().zip(&turns.places).zip(turns.lens) {
+                    if len > 0 {
+                        take(self, now, &mut burst[..taken], &places[..len]);
+                    }
+                }
+            }
+            burst = &mut burst[taken..];
+        }
+        if in_buffers {
+            let _stage = Stage::Release.enter();
+            self.tell_owners(|owner| owner.end_burst(output));
+        }
+    }
+
+    #[inline(always)]
+    fn tell_owners(&mut self, mut tell: impl FnMut(&mut Owner<F::Record, F::Derived>)) {
+        for id in &self.active {
+            if let Role::Owner(owner) = &mut self.shards[id.index()].role {
+                tell(owner);
             }
         }
     }
 
-    /// The number of a run's own loop, if it has a kind. Without a guess, or if its kind is never plain, that is [`IN_ORDER`].
-    #[inline(always)]
-    fn loop_for(&self, Staged { class, guess, followers, .. }: &Staged<'_, '_, F>) -> Option<usize> {
-        let kind = self.function.ordinary_kind(&class.parsed)?;
-        let has_loop = (F::PLAIN_KINDS >> kind & 1 != 0) & guess.slot().is_some();
-        Some(select_unpredictable(has_loop, 2 * kind + usize::from(*followers == 0), IN_ORDER))
-    }
-
-    /// Gives each run the turn of its own loop, unless it would then overtake a packet that it must not.
+    /// Sorts the packets up to the first that has no kind or is for another index, and returns how many they are.
     #[inline(never)]
-    fn sort_by_kind(&self, burst: &[Staged<'_, '_, F>], heads: &[u8], turns: &mut Turns) {
-        let mut latest = [0u8; NOTES];
-        for (sorted, &at) in heads.iter().enumerate() {
-            let staged = &burst[usize::from(at)];
-            let Some(own) = self.loop_for(staged) else {
-                return turns[IN_ORDER].extend(heads[sorted..].iter().copied());
-            };
-            let latest = &mut latest[(staged.guess.to_bits() as usize + 37 * staged.shard.index()) % NOTES];
-            *latest = select_unpredictable(own as u8 >= *latest, own as u8, IN_ORDER as u8);
-            turns[usize::from(*latest)].push(at);
+    fn sort_into_turns(&self, burst: &[Staged<'_, '_, F>], turns: &mut Turns) -> usize {
+        let of_kinds: &[u8; KINDS] = const {
+            let (mut of_kinds, mut kind) = ([LAST as u8; KINDS], 0);
+            while kind < KINDS {
+                if let Some(turn) = F::TURNS[kind] {
+                    assert!(
+                        matches!(F::TURNS[turn], Some(own) if own == turn),
+                        "a turn is named by a kind that takes it"
+                    );
+                    of_kinds[kind] = turn as u8;
+                }
+                kind += 1;
+            }
+            &{ of_kinds }
+        };
+        turns.lens = [0; LAST + 1];
+        let index = burst[0].class.index;
+        for (at, Staged { class, guess, .. }) in burst.iter().enumerate() {
+            let Some(kind) = self.function.ordinary_kind(&class.parsed) else { return at };
+            if class.index != index {
+                return at;
+            }
+            let turn = select_unpredictable(guess.slot().is_some(), usize::from(of_kinds[kind]), LAST);
+            turns.places[turn][turns.lens[turn] % BURST] = at as u8;
+            turns.lens[turn] += 1;
         }
+        burst.len()
     }
 
     /// One of the [`loops`], which has the registers to itself.
-    fn fast_path<const KIND: usize, const IS_RUN: bool, const ANY_PARKED: bool, const IN_BUFFERS: bool>(
+    fn take_turn<const KIND: usize, const IN_BUFFERS: bool>(
         &mut self,
         now: Time,
         burst: &mut [Staged<'_, '_, F>],
-        heads: &[u8],
+        mut places: &[u8],
     ) {
-        if F::PLAIN_KINDS >> KIND & 1 == 0 {
-            unreachable!("no run is given to a kind that is never plain");
+        if const { !matches!(F::TURNS[KIND], Some(turn) if turn == KIND) } {
+            unreachable!("no packet is given the turn of a kind that is never plain");
         }
         let _stage = Stage::FastPath.enter();
-        for &at in heads {
-            let run =
-                if IS_RUN { run_at(burst, at) } else { std::slice::from_mut(&mut burst[usize::from(at)]) };
-            let [first, rest @ ..] = run else { continue };
-            let (Some(slot), Role::Owner(owner)) =
-                (first.guess.slot(), &mut self.shards[first.shard.index()].role)
-            else {
-                unreachable!("it has a guess, and no role changes in the middle of a burst")
-            };
-            let function = &mut self.function;
-            let done = owner.process_plain(
-                slot,
-                KIND,
+        let mut run = Run::default();
+        while let [at, rest @ ..] = places {
+            let at = usize::from(*at);
+            places = rest;
+            if !self.process_plain::<KIND, IN_BUFFERS>(&mut burst[at], &mut run) {
+                std::hint::cold_path();
+                run.end();
+                places = &rest[self.process_other(now, &mut burst[at..]) - 1..];
+            }
+        }
+    }
+
+    fn take_last_turn(&mut self, now: Time, burst: &mut [Staged<'_, '_, F>], mut places: &[u8]) {
+        while let [at, ..] = places {
+            places = &places[self.process_other(now, &mut burst[usize::from(*at)..])..];
+        }
+    }
+
+    /// Returns whether the packet was plain.
+    #[inline(always)]
+    fn process_plain<const KIND: usize, const IN_BUFFERS: bool>(
+        &mut self,
+        staged: &mut Staged<'_, '_, F>,
+        run: &mut Run,
+    ) -> bool {
+        let (function, role) = (&mut self.function, &mut self.shards[staged.shard.index()].role);
+        let (Some(slot), Role::Owner(owner)) = (staged.guess.slot(), role) else { return false };
+        let (packet, class) = staged.parts();
+        function.ordinary_kind(&class.parsed) == Some(KIND)
+            && owner.process_plain(
+                (slot, KIND),
+                packet,
                 IN_BUFFERS,
-                first.parts::<ANY_PARKED>(),
-                rest.iter_mut().map(Staged::parts::<ANY_PARKED>),
+                run,
                 #[inline(always)]
-                |found, class, copy| {
+                |found, bytes| {
                     if !found.record.has_key(class.index, class.key, KIND) {
                         return None;
                     }
-                    let (side, added) = function.process_plain(found, &class.parsed, copy)?;
+                    let (side, added) = function.process_plain(found, &class.parsed, bytes)?;
                     Some((side, added, function.take_splice()))
                 },
-            );
-            if done < run.len() {
-                std::hint::cold_path();
-                self.process_run(now, &mut run[done..]);
-            }
-        }
+            )
     }
 
-    /// For a run that is not plain. Each packet changes its record in place if it can, and else takes the general path.
+    /// For a first packet that is not plain. It changes its record in place if it can, and so may those of its flow and kind that come
+    /// straight after it. Otherwise it takes the general path. Returns how many have been dealt with.
     #[inline(never)]
-    fn process_run(&mut self, now: Time, mut run: &mut [Staged<'_, '_, F>]) {
-        while !run.is_empty() {
-            let done = self.process_in_place(run);
-            if done == 0 {
-                self.process(now, &mut run[0]);
-            }
-            run = &mut run[done.max(1)..];
-        }
-    }
-
-    /// Returns how many of a run's first packets it has dealt with.
-    #[inline(always)]
-    fn process_in_place(&mut self, run: &mut [Staged<'_, '_, F>]) -> usize {
-        let [first, rest @ ..] = run else { return 0 };
+    fn process_other(&mut self, now: Time, packets: &mut [Staged<'_, '_, F>]) -> usize {
+        let [first, rest @ ..] = &*packets else { unreachable!("there is a packet at each place") };
         let (function, role) = (&mut self.function, &mut self.shards[first.shard.index()].role);
-        let (Some(slot), Some(kind), Role::Owner(owner)) =
+        if let (Some(slot), Some(kind), Role::Owner(owner)) =
             (first.guess.slot(), function.ordinary_kind(&first.class.parsed), role)
-        else {
-            return 0;
-        };
-        let _stage = Stage::FastPath.enter();
-        owner.process_in_place(
-            slot,
-            kind,
-            first.parts::<true>(),
-            rest.iter_mut().map(Staged::parts::<true>),
-            #[inline(always)]
-            |found, class, copy| {
+        {
+            let _stage = Stage::FastPath.enter();
+            let follows = |next: &&Staged<'_, '_, F>| {
+                (next.guess, next.shard) == (first.guess, first.shard)
+                    && function.ordinary_kind(&next.class.parsed) == Some(kind)
+            };
+            let followers = rest.iter().take_while(follows).count();
+            let run = packets[..=followers].iter_mut().map(Staged::parts);
+            let done = owner.process_in_place((slot, kind), run, |found, class, bytes| {
                 let is_right = found.record.has_key(class.index, class.key, kind);
                 let side =
-                    if is_right { function.process_in_place(found, &class.parsed, copy) } else { None };
+                    if is_right { function.process_in_place(found, &class.parsed, bytes) } else { None };
                 Some((side?, function.take_splice()))
-            },
-        )
+            });
+            if done > 0 {
+                return done;
+            }
+        }
+        self.process(now, &mut packets[0]);
+        1
     }
 
     /// The general path.
@@ -169,7 +200,7 @@ impl<F: BurstFunction> Engine<F> {
     fn process(&mut self, now: Time, staged: &mut Staged<'_, '_, F>) {
         let (shard, guess) = (staged.shard, staged.guess.slot());
         let _stage = if guess.is_none() { Stage::Opening } else { Stage::General }.enter();
-        let (packet, class) = staged.parts::<true>();
+        let (packet, class) = staged.parts();
         let Shard { role: Role::Owner(owner), refuses_until, .. } = &mut self.shards[shard.index()] else {
             return;
         };
@@ -198,27 +229,12 @@ impl<F: BurstFunction> Engine<F> {
     }
 }
 
-/// By their numbers. They are compiled three times, so that plain copies do not pay for what parked packets need, nor those in
-/// buffers for either.
-const fn loops<F: BurstFunction, const ANY_PARKED: bool, const IN_BUFFERS: bool>() -> [Loop<F>; IN_ORDER] {
+/// By turn. They are compiled twice, so that packets in buffers do not pay for what copies need.
+const fn loops<F: BurstFunction, const IN_BUFFERS: bool>() -> [Loop<F>; LAST + 1] {
     macro_rules! of_kinds {
         ($($kind:literal)*) => {
-            [$(
-                Engine::fast_path::<$kind, true, ANY_PARKED, IN_BUFFERS>,
-                Engine::fast_path::<$kind, false, ANY_PARKED, IN_BUFFERS>,
-            )*]
+            [$(Engine::take_turn::<$kind, IN_BUFFERS>,)* Engine::take_last_turn]
         };
     }
     of_kinds!(0 1 2 3 4 5 6 7)
-}
-
-/// The packet at this place, and its followers.
-#[inline(always)]
-fn run_at<'b, 'p, 'a, F: BurstFunction>(
-    burst: &'b mut [Staged<'p, 'a, F>],
-    at: u8,
-) -> &'b mut [Staged<'p, 'a, F>] {
-    let from_here = &mut burst[usize::from(at)..];
-    let followers = usize::from(from_here[0].followers);
-    &mut from_here[..=followers]
 }

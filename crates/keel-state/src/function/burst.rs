@@ -1,13 +1,17 @@
 //! What a function may add to make the packet path fast: prefetching, parking, and the fast path.
 
-use crate::{Added, ClassifiedBy, Exit, Fetches, InPlace, NetworkFunction, PacketRef, Plain, Record, Side};
+use crate::{
+    Added, ClassifiedBy, Exit, Fetches, InPlace, KINDS, NetworkFunction, PacketRef, Plain, Record, Side,
+};
 
 /// A function as the [`Engine`](crate::Engine) runs it. Every method has a default, with which each packet goes whole to its
 /// owner and through [`process`](NetworkFunction::process).
 pub trait BurstFunction: NetworkFunction {
-    /// A bit for each [kind](Self::ordinary_kind) of packet that is worth trying as [plain](Self::process_plain). A burst's packets of
-    /// those kinds are taken first, a kind at a time. The packets of one record keep their order, and none passes one that has no kind.
-    const PLAIN_KINDS: u8 = 0;
+    /// A burst's packets are taken in *turns*, so that nothing branches on their [kinds](Self::ordinary_kind), which come mixed at
+    /// random. For each kind, this names the kind in whose turn it is taken. One that names itself is tried as [plain](Self::process_plain).
+    ///
+    /// To keep their order, all the packets that find a record by one index must have the same turn, or none. No packet passes one that has no kind.
+    const TURNS: [Option<usize>; KINDS] = [None; KINDS];
 
     /// Whether checking a packet will read all of it, which is then prefetched. The packet has not been checked.
     fn reads_payload(&self, _packet: &[u8]) -> bool {
@@ -75,12 +79,12 @@ pub trait BurstFunction: NetworkFunction {
         false
     }
 
-    /// For a packet that is worth trying [in place](Self::process_in_place): its kind, which is any number below [`KINDS`](crate::KINDS).
+    /// For a packet that is worth trying [in place](Self::process_in_place): its kind, which is any number below [`KINDS`].
     fn ordinary_kind(&self, _parsed: &Self::Parsed) -> Option<usize> {
         None
     }
 
-    /// The fastest path, which is compiled apart for each of the [`PLAIN_KINDS`](Self::PLAIN_KINDS). It rewrites the packet, and returns the side that it leaves by and what it adds to its record.
+    /// The fastest path, which is compiled apart for each [turn](Self::TURNS). It rewrites the packet, and returns the side that it leaves by and what it adds to its record.
     /// The record must stay [alike](crate::Record::is_alike), and its deadline must not come forward. Or else it changes nothing, and returns `None`.
     ///
     /// It must do just what `process` would have done, since the engine may use either.

@@ -57,12 +57,6 @@ impl Search<'_> {
         prefetch(self.bucket);
     }
 
-    /// The address of the bucket, and the tag.
-    #[inline(always)]
-    pub fn place(self) -> (usize, u32) {
-        (std::ptr::from_ref(self.bucket).addr(), self.tag)
-    }
-
     /// The first slot in the home bucket that has the right tag, and whether there is one. The latest changes may not have got there.
     ///
     /// It has no branch. Without a match, it takes the bucket's count for a slot, which is one of the table's first.

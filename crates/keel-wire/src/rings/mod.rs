@@ -24,6 +24,7 @@ pub use self::gauge::free_buffers;
 pub(crate) use self::meter::Meters;
 pub use self::receivers::Receivers;
 pub(crate) use self::receivers::{READ, Waker};
+pub(crate) use self::senders::BURST;
 pub use self::senders::Senders;
 
 /// An interface's queues, by their number.

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use keel_memory::{Buffer, Cache, PacketRef, overwrite, prefetch_all_to_write};
-use keel_packet::ethernet;
+use keel_memory::{Buffer, Cache, PacketRef, overwrite, prefetch_all_to_write, prefetch_to_write};
+use keel_packet::ethernet::{HEADER_LEN, SHORTEST_FRAME};
 use keel_state::Time;
 
 use super::TxQueue;
@@ -11,14 +11,14 @@ use super::gauge::Gauge;
 use super::meter::Meter;
 
 /// So many frames leave without waiting for a flush.
-const BURST: usize = 128;
+pub(crate) const BURST: usize = 128;
 /// So many buffers are prefetched together for copies. The card has read them last, and each is on another page.
 const PREFETCHED: usize = 64;
 
 /// What has become of some frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Sent {
-    /// Of all of them, the packets that could not be forwarded in their own buffers.
+    /// The packets that were copied into a buffer, having none that the ring could send.
     pub copied: usize,
     pub sent: usize,
     pub stale: usize,
@@ -58,7 +58,7 @@ impl Senders {
             stale_at: Time::NEVER,
             prefetched: 0,
         };
-        let (rings, longest_frame) = (queues.into_iter().map(ring).collect(), ethernet::HEADER_LEN + mtu);
+        let (rings, longest_frame) = (queues.into_iter().map(ring).collect(), HEADER_LEN + mtu);
         Self { rings, longest_frame, outcomes: Sent::default(), meter: Arc::default() }
     }
 
@@ -73,7 +73,7 @@ impl Senders {
     pub(crate) fn forward(
         &mut self,
         interface: usize,
-        header: &[u8; ethernet::HEADER_LEN],
+        header: &[u8; HEADER_LEN],
         mut packet: PacketRef<'_>,
         stale_at: Time,
     ) {
@@ -85,10 +85,10 @@ impl Senders {
 
     /// The same for a packet that has a buffer.
     #[inline(always)]
-    pub(crate) fn forward_buffer(
+    fn forward_buffer(
         &mut self,
         interface: usize,
-        header: &[u8; ethernet::HEADER_LEN],
+        header: &[u8; HEADER_LEN],
         mut packet: Buffer,
         stale_at: Time,
     ) {
@@ -102,20 +102,103 @@ impl Senders {
         }
     }
 
-    #[inline(never)]
-    fn forward_copy(
+    /// The same for all of a list, each behind the header that `header_for` gives it. One for which that gives none is dropped.
+    #[inline(always)]
+    pub(crate) fn forward_all<'a>(
         &mut self,
         interface: usize,
-        header: &[u8; ethernet::HEADER_LEN],
-        packet: &[u8],
+        packets: &mut Vec<Buffer>,
         stale_at: Time,
+        mut header_for: impl FnMut(&[u8]) -> Option<&'a [u8; HEADER_LEN]>,
     ) {
-        let ring = &mut self.rings[interface];
-        if ring.prefetched == 0 {
-            ring.prefetched = ring.cache.prefetch_next(PREFETCHED);
+        let (pool, longest, mut are_ours) = (self.rings[interface].cache.pool(), self.longest_frame, true);
+        // Each is on another page, and misses of the TLB overlap only in a short loop.
+        for packet in &*packets {
+            prefetch_to_write(packet, 0);
+            are_ours &= packet.is_from(pool);
         }
-        (ring.prefetched, self.outcomes.copied) =
-            (ring.prefetched.saturating_sub(1), self.outcomes.copied + 1);
+        if !are_ours {
+            std::hint::cold_path();
+            for packet in packets.drain(..) {
+                header_for(&packet)
+                    .inspect(|header| self.forward_buffer(interface, header, packet, stale_at));
+            }
+            return;
+        }
+        packets.retain_mut(
+            #[inline(always)]
+            |packet| {
+                let Some(header) = header_for(packet) else { return false };
+                let is_framed = packet.prepend(header).is_ok() && finish(packet, longest);
+                if !is_framed {
+                    std::hint::cold_path();
+                    self.outcomes.failed += 1;
+                }
+                is_framed
+            },
+        );
+        // A ring forgets its deadline only when it sends, so none is set for nothing.
+        if !packets.is_empty() {
+            self.rings[interface].burst.append(packets);
+            self.note_queued(interface, stale_at);
+        }
+    }
+
+    /// Writes round each packet what would make it a frame, with the header that `header_for` gives it. Returns whether that is all
+    /// that any of them needs.
+    #[inline(always)]
+    pub(crate) fn address<'a>(
+        &self,
+        interface: usize,
+        packets: &mut [Buffer],
+        header_for: impl Fn(&[u8]) -> Option<&'a [u8; HEADER_LEN]>,
+    ) -> bool {
+        let (pool, longest) = (self.rings[interface].cache.pool(), self.longest_frame - HEADER_LEN);
+        packets.iter_mut().all(
+            #[inline(always)]
+            |packet| {
+                packet.is_from(pool)
+                    && packet.len() <= longest
+                    && header_for(packet).is_some_and(|it| packet.surround::<_, SHORTEST_FRAME>(it).is_ok())
+            },
+        )
+    }
+
+    /// Queues one or more packets that have been [addressed](Self::address), which `add` puts at the end of a list. Returns their bytes.
+    #[inline(always)]
+    pub(crate) fn forward_addressed(
+        &mut self,
+        interface: usize,
+        stale_at: Time,
+        add: impl FnOnce(&mut Vec<Buffer>),
+    ) -> usize {
+        let (burst, mut bytes) = (&mut self.rings[interface].burst, 0);
+        let first = burst.len();
+        add(burst);
+        for packet in &mut burst[first..] {
+            bytes += packet.len();
+            packet.take_in::<HEADER_LEN, SHORTEST_FRAME>();
+        }
+        self.note_queued(interface, stale_at);
+        bytes
+    }
+
+    /// A copy of a packet, in a buffer that the ring can send. It lies where it would in a frame that had arrived.
+    #[inline(always)]
+    pub(crate) fn copy_to_buffer(&mut self, interface: usize, packet: &[u8]) -> Option<Buffer> {
+        let ring = &mut self.rings[interface];
+        ring.prepare_for_copy();
+        let mut copy = ring.cache.allocate()?;
+        copy.resize(-(HEADER_LEN as isize), (HEADER_LEN + packet.len()) as isize).ok()?;
+        overwrite(&mut copy, packet);
+        self.outcomes.copied += 1;
+        Some(copy)
+    }
+
+    #[inline(never)]
+    fn forward_copy(&mut self, interface: usize, header: &[u8; HEADER_LEN], packet: &[u8], stale_at: Time) {
+        self.rings[interface].prepare_for_copy();
+        self.outcomes.copied += 1;
         self.push_with(interface, header, packet.len(), stale_at, |room| overwrite(room, packet));
     }
 
@@ -151,15 +234,20 @@ impl Senders {
 
     #[inline(always)]
     fn queue(&mut self, interface: usize, mut frame: Buffer, stale_at: Time) {
-        // With zeros, or the padding would show one receiver another's bytes.
-        if frame.len() > self.longest_frame || frame.pad_to::<{ ethernet::SHORTEST_FRAME }>().is_err() {
+        if !finish(&mut frame, self.longest_frame) {
             std::hint::cold_path();
             return self.outcomes.failed += 1;
         }
+        self.rings[interface].burst.push(frame);
+        self.note_queued(interface, stale_at);
+    }
+
+    /// For frames that have just joined a ring's burst.
+    #[inline(always)]
+    fn note_queued(&mut self, interface: usize, stale_at: Time) {
         let ring = &mut self.rings[interface];
-        ring.burst.push(frame);
         ring.stale_at = ring.stale_at.min(stale_at);
-        if ring.burst.len() == BURST {
+        if ring.burst.len() >= BURST {
             ring.send(&self.meter, &mut self.outcomes);
         }
     }
@@ -177,7 +265,22 @@ impl Senders {
     }
 }
 
+/// Pads a short frame, and returns whether it can be sent. The padding is zeros, or it would show one receiver another's bytes.
+#[inline(always)]
+fn finish(frame: &mut Buffer, longest: usize) -> bool {
+    frame.len() <= longest && frame.pad_to::<SHORTEST_FRAME>().is_ok()
+}
+
 impl Ring {
+    /// Call this before a buffer is allocated for one.
+    #[inline(always)]
+    fn prepare_for_copy(&mut self) {
+        if self.prefetched == 0 {
+            self.prefetched = self.cache.prefetch_next(PREFETCHED);
+        }
+        self.prefetched = self.prefetched.saturating_sub(1);
+    }
+
     #[inline(never)]
     fn send(&mut self, meter: &Meter, outcomes: &mut Sent) {
         let stale_at = std::mem::replace(&mut self.stale_at, Time::NEVER);

@@ -2,6 +2,7 @@
 
 mod dpdk;
 mod drivers;
+mod held;
 mod peers;
 mod rig;
 mod routers;

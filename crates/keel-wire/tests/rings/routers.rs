@@ -25,7 +25,7 @@ pub const CONTROL: usize = 1;
 
 pub struct Rig {
     pub settings: Settings,
-    server: Server,
+    pub server: Server,
     pub card: Interface,
     pub port: Port,
     neighbours: Neighbours,

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_io::ArrivalClock;
+use keel_memory::Buffer;
 use keel_stages::Stage;
 use keel_state::{
-    Channel, Member, Output, PacketRef, Released, ReleasedFrames, ShardId, ShardWorkers, Side, Tally, Time,
-    WorkerNumber,
+    Addressing, Channel, Member, Output, PacketRef, Released, ReleasedFrames, ShardId, ShardWorkers, Side,
+    Tally, Time, WorkerNumber,
 };
 use keel_worker::{Datagram, Io, Progress, Read};
 use prometheus::local::LocalHistogram;
@@ -207,6 +208,16 @@ impl Output for Sockets {
     #[inline(always)]
     fn transmit_all(&mut self, frames: ReleasedFrames<'_>) {
         self.egress.transmit_all(frames);
+    }
+
+    #[inline(always)]
+    fn address(&mut self, side: Side, packets: &mut [Buffer]) -> Option<Addressing> {
+        self.egress.address(side, packets)
+    }
+
+    #[inline(always)]
+    fn copy_to_buffer(&mut self, side: Side, packet: &[u8]) -> Option<Buffer> {
+        self.egress.copy_to_buffer(side, packet)
     }
 
     #[inline]

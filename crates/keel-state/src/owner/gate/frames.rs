@@ -1,128 +1,165 @@
-//! The packets that wait in the buffers where they arrived. They are released many at a time, and never copied.
+//! The packets that wait in the buffers where they arrived, and are never copied.
+//!
+//! Those of one burst that leave by one side are a *bundle*. The wire writes their headers while they are in the cache. A bundle has one
+//! label, and is released by moving one list.
 
-use keel_memory::{Buffer, prefetch_to_write};
+use std::collections::VecDeque;
+
+use keel_memory::Buffer;
 
 use super::Released;
-use crate::{Output, Seq, Side, Time};
+use crate::{Output, Side, Time};
 
-pub(super) struct Frame {
-    /// `None` once the wire has taken it.
-    pub buffer: Option<Buffer>,
-    pub needs: Seq,
-    pub stale_at: Time,
-    pub side: Side,
+/// So many empty lists are kept for use again, which is more than a shard needs unless it stalls.
+const SPARE_LISTS: usize = 32;
+
+/// Says which of a wire's choices of routers some frames were [addressed](Output::address) by. It means nothing to the engine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Addressing(pub u64);
+
+struct Bundle {
+    frames: Vec<Buffer>,
+    bytes: usize,
+    addressing: Option<Addressing>,
 }
 
-impl Frame {
-    #[inline(always)]
-    pub fn bytes(&self) -> &[u8] {
-        self.buffer.as_deref().unwrap_or_default()
-    }
-}
-
-/// Oldest first. Unlike a ring it keeps going back to its start, so the room that a stall once needed stays out of the cache.
 #[derive(Default)]
 pub(super) struct Frames {
-    queue: Vec<Frame>,
-    head: usize,
-    /// How many there have ever been before the queue's first. It wraps.
-    gone: u32,
+    /// By side, those that are in no bundle yet. There are none between two bursts.
+    loose: [Vec<Buffer>; 2],
+    /// Oldest first.
+    bundles: VecDeque<Bundle>,
+    bundled: usize,
+    spare: Vec<Vec<Buffer>>,
 }
 
 impl Frames {
-    #[inline(always)]
-    pub fn waiting(&self) -> &[Frame] {
-        &self.queue[self.head..]
-    }
-
+    /// How many are in bundles.
     #[inline(always)]
     pub fn len(&self) -> usize {
-        self.queue.len() - self.head
+        self.bundled
     }
 
-    /// The number that the next frame will have.
-    #[inline(always)]
-    pub fn next_number(&self) -> u32 {
-        self.gone.wrapping_add(self.queue.len() as u32)
-    }
-
-    /// How many of those that wait came before the frame of this `number`.
-    #[inline(always)]
-    pub fn before(&self, number: u32) -> usize {
-        (number.wrapping_sub(self.gone).wrapping_sub(self.head as u32) as i32).max(0) as usize
+    pub fn iter(&self) -> impl Iterator<Item = &Buffer> {
+        self.bundles.iter().flat_map(|bundle| &bundle.frames)
     }
 
     #[inline(always)]
-    pub fn push(&mut self, frame: Frame) {
-        self.queue.push(frame);
+    pub fn push(&mut self, side: Side, frame: Buffer) {
+        self.loose[side as usize].push(frame);
     }
 
-    /// Removes up to `most` frames from the front, for as long as they are `due`, and shows them to `take`, which may keep their
-    /// buffers. Returns how many there were, and their bytes.
     #[inline(always)]
-    pub fn pop_while(
+    pub fn has_loose(&self) -> bool {
+        self.loose[0].len() | self.loose[1].len() != 0
+    }
+
+    /// Bundles the loose frames of one side, if there are any, and shows them to `address`. Returns how many they are, and their bytes.
+    #[inline(always)]
+    pub fn bundle(
         &mut self,
-        most: usize,
-        due: impl Fn(&Frame) -> bool,
-        take: impl FnOnce(&mut [Frame]),
-    ) -> (usize, usize) {
-        let (mut count, mut bytes) = (0, 0);
-        for frame in self.waiting().iter().take(most).take_while(|frame| due(frame)) {
-            // Each is on another page, and misses of the TLB overlap only in a short loop.
-            prefetch_to_write(frame.bytes(), 0);
-            (count, bytes) = (count + 1, bytes + frame.bytes().len());
+        side: Side,
+        address: impl FnOnce(&mut [Buffer]) -> Option<Addressing>,
+    ) -> Option<(usize, usize)> {
+        let loose = &mut self.loose[side as usize];
+        if loose.is_empty() {
+            return None;
         }
-        if count > 0 {
-            let frames = &mut self.queue[self.head..][..count];
-            take(frames);
-            frames.iter_mut().for_each(|frame| frame.buffer = None);
-            self.head += count;
-            if self.head >= 4 * self.len() {
-                self.queue.drain(..self.head);
-                (self.gone, self.head) = (self.gone.wrapping_add(self.head as u32), 0);
-            }
+        let mut frames = std::mem::replace(loose, self.spare.pop().unwrap_or_default());
+        let (count, bytes) = (frames.len(), frames.iter().map(|frame| frame.len()).sum());
+        self.bundles.push_back(Bundle { addressing: address(&mut frames), frames, bytes });
+        self.bundled += count;
+        Some((count, bytes))
+    }
+
+    /// Removes the oldest bundle, and frees whichever of its frames `take` leaves. Returns how many it had, and their bytes.
+    #[inline(always)]
+    pub fn pop(&mut self, take: impl FnOnce(&mut Vec<Buffer>, Option<Addressing>)) -> (usize, usize) {
+        let Bundle { mut frames, bytes, addressing } =
+            self.bundles.pop_front().expect("each label has its bundle");
+        let count = frames.len();
+        self.bundled -= count;
+        take(&mut frames, addressing);
+        frames.clear();
+        if self.spare.len() < SPARE_LISTS {
+            self.spare.push(frames);
         }
         (count, bytes)
     }
 }
 
 /// Gathers the parked packets that verdicts have released, so that they too go to the wire together.
-#[derive(Default)]
-pub(crate) struct Approved(Vec<Frame>);
+pub(crate) struct Approved {
+    /// By side.
+    frames: [Vec<Buffer>; 2],
+    stale_at: Time,
+}
+
+impl Default for Approved {
+    fn default() -> Self {
+        Self { frames: Default::default(), stale_at: Time::NEVER }
+    }
+}
 
 impl Approved {
     /// The packet must have a buffer.
     #[inline(always)]
     pub fn push(&mut self, Released { side, mut bytes, stale_at }: Released<'_>) {
-        self.0.push(Frame { buffer: bytes.take(), needs: Seq(0), stale_at, side });
+        self.frames[side as usize].push(bytes.take().expect("it has a buffer"));
+        self.stale_at = self.stale_at.min(stale_at);
     }
 
     #[inline(always)]
     pub fn transmit(&mut self, output: &mut impl Output) {
-        if !self.0.is_empty() {
-            output.transmit_all(ReleasedFrames(&mut self.0));
-            self.0.clear();
+        let stale_at = std::mem::replace(&mut self.stale_at, Time::NEVER);
+        for (side, frames) in [Side::Inside, Side::Outside].into_iter().zip(&mut self.frames) {
+            if !frames.is_empty() {
+                output.transmit_all(ReleasedFrames { side, frames, stale_at, addressing: None });
+                frames.clear();
+            }
         }
     }
 }
 
-/// Packets that are [`Released`], oldest first, each in the buffer where it arrived.
-pub struct ReleasedFrames<'a>(pub(super) &'a mut [Frame]);
+/// One or more packets that are [`Released`] to one side, oldest first, each in the buffer where it arrived.
+pub struct ReleasedFrames<'a> {
+    pub(super) side: Side,
+    pub(super) frames: &'a mut Vec<Buffer>,
+    pub(super) stale_at: Time,
+    pub(super) addressing: Option<Addressing>,
+}
 
-impl<'a> ReleasedFrames<'a> {
-    /// The packets, one by one.
+impl ReleasedFrames<'_> {
+    /// The side that they leave by.
     #[inline(always)]
-    pub fn packets(self) -> impl Iterator<Item = Released<'a>> {
-        (self.0.iter_mut()).map(|&mut Frame { ref mut buffer, side, stale_at, .. }| Released {
-            side,
-            bytes: buffer.into(),
-            stale_at,
-        })
+    pub fn side(&self) -> Side {
+        self.side
     }
 
-    /// Their buffers, each with the side that it leaves by and [the time when it goes stale](Released::stale_at).
+    /// When the first of them [goes stale](Released::stale_at).
     #[inline(always)]
-    pub fn buffers(self) -> impl Iterator<Item = (Side, Buffer, Time)> {
-        self.0.iter_mut().filter_map(|frame| Some((frame.side, frame.buffer.take()?, frame.stale_at)))
+    pub fn stale_at(&self) -> Time {
+        self.stale_at
+    }
+
+    /// What the wire said when it [addressed](Output::address) them, if it has.
+    #[inline(always)]
+    pub fn addressing(&self) -> Option<Addressing> {
+        self.addressing
+    }
+
+    /// Gives them to `transmit` one by one.
+    #[inline(always)]
+    pub fn for_each(self, mut transmit: impl FnMut(Released<'_>)) {
+        let Self { side, frames, stale_at, .. } = self;
+        for frame in frames.drain(..) {
+            transmit(Released { side, bytes: (&mut Some(frame)).into(), stale_at });
+        }
+    }
+
+    /// Moves their buffers to the end of a list.
+    #[inline(always)]
+    pub fn move_to(self, list: &mut Vec<Buffer>) {
+        list.append(self.frames);
     }
 }
