@@ -12,7 +12,7 @@ Overload control had grown a rule for each failed test. It had 55 constants, 21 
 
 | Was | Is |
 |---|---|
-| Peers first, and the wire every 20 ms | Each queue once in a round, and then the oldest input first |
+| Peers first, and the wire every 20 ms | After each read of the peers, the wire has as long as that took |
 | The wire sheds what is 4 ms late, and hand-offs by four further rules | Every queue sheds the same part, which follows the fill |
 | Hand-offs are counted, and their cost predicted (`affordable`, `cut_steep_flood`, `shares_may_suffice`) | A read is worked off in steps of 512. Once it has taken too long, the rest is capped |
 | The usual rate is that of the last 1 or 10 s | It is also the usual *mix*: new flows for each packet of a live one |
@@ -33,6 +33,18 @@ The eightfold surge may lose 0.1%. It lost 0.28% once any growing backlog starte
 
 **Refusals in the third second** are inherent while all tries are treated alike: those who try again offer 358, 238 and 143% of the capacity in three seconds. First tries now come first, by a bitmap of refused flows.
 As many flows open either way (117,900 against 117,725), but 107,406 of them at the first try and not 44,286. The price is that a flow which was refused once seldom gets in while the surge lasts.
+
+## Who is read first
+`floods/deficit.rs` offers both kinds of input to one worker. The figures are the percentages that the routers' packets and the hand-offs lost.
+
+| Order | A tenth short | A burst of hand-offs that outlasts the ring |
+|---|---|---|
+| Each queue once, and then the oldest input first | 11.2 and 10.1 | 0.36 and 0.23 |
+| Equal time, and hand-offs are all shed from 4 ms | 1.3 and 14.3 | 0.05 and 0 |
+| **Equal time**, and that from 16 ms | 5.6 and 11.4 | 0 and 0 |
+
+Oldest first was built first, and is the fairer in an overload. But a read of the peers brings 256 datagrams, and a round read at most 1,024 frames from the routers. Traces of real nodes showed rounds of 2 to 3 ms with just those 1,024, which is a third of what came.
+It also made every queue as short as the ring. With equal time, a passing deficit waits in the peers' queue, which holds several times as much.
 
 ## Limits
 A surge of flows that are silent for their first 800 ms still swings, and costs live flows 0.8% of their packets. No signal of delay can see such flows coming.

@@ -9,8 +9,8 @@ use crate::Settings;
 
 /// A round trip up to this long changes nothing.
 pub(crate) const SHORT: Duration = Duration::from_micros(500);
-/// The estimate within a rack goes no lower, so that it soon follows a backup that has become busy.
-const SHORTEST: Duration = Duration::from_micros(10);
+/// The longest recent round trip is forgotten over about so many samples.
+const SAMPLES_IN_PEAK: u32 = 64;
 /// How many full batches may be on their way to one node, where the round trip is short. It keeps a burst within the receiver's socket buffer.
 pub(crate) const WINDOW: u64 = 32;
 /// The window stops growing at this many batches, which a backup can keep and report after a gap.
@@ -24,43 +24,43 @@ const LONGEST: Duration = Duration::from_millis(50);
 /// Each sample moves it by an eighth, however far off the sample is. So a stall, or one slow backup, hardly moves it.
 #[derive(Clone, Copy)]
 pub(crate) struct RoundTrip {
-    /// It is at least [`SHORT`].
-    long: Duration,
-    /// It is at most that.
-    short: Duration,
+    median: Duration,
+    /// Up to [`SHORT`]. The median would not show one busy backup among several.
+    peak: Duration,
 }
 
 impl Default for RoundTrip {
     fn default() -> Self {
-        Self { long: SHORT, short: SHORT }
+        Self { median: SHORT, peak: SHORT }
     }
 }
 
 impl RoundTrip {
     #[inline]
     pub fn add_sample(&mut self, sample: Duration) {
-        let follow = |estimate: Duration, least, most| {
-            let nanos = estimate.subsec_nanos();
-            Duration::new(0, if sample > estimate { nanos * 9 / 8 } else { nanos * 8 / 9 }).clamp(least, most)
-        };
-        *self = Self { long: follow(self.long, SHORT, LONGEST), short: follow(self.short, SHORTEST, SHORT) };
+        if sample > self.median {
+            self.median = (self.median * 9 / 8).min(LONGEST);
+        } else if self.median > SHORT {
+            self.median = (self.median * 8 / 9).max(SHORT);
+        }
+        self.peak = sample.min(SHORT).max(self.peak - self.peak / SAMPLES_IN_PEAK);
     }
 
     #[inline]
-    pub fn usual(self) -> Duration {
-        self.short + self.excess()
+    pub fn peak(self) -> Duration {
+        self.peak
     }
 
     /// By how much it is longer than within a rack.
     #[inline]
     pub fn excess(self) -> Duration {
-        self.long - SHORT
+        self.median - SHORT
     }
 
     /// How many batches may be on their way to one node.
     #[inline]
     pub fn window(self) -> u64 {
-        (WINDOW * u64::from(self.long.subsec_nanos()) / SHORT.as_nanos() as u64).min(LARGEST_WINDOW)
+        (WINDOW * u64::from(self.median.subsec_nanos()) / SHORT.as_nanos() as u64).min(LARGEST_WINDOW)
     }
 
     /// How long to wait for an acknowledgement before asking again.
@@ -87,6 +87,13 @@ mod tests {
         assert!((100..160).contains(&after(&[2000, 150_000, 1900, 2100, 50]).window()));
         assert_eq!(after(&[150_000, 100, 100]).window(), WINDOW);
         assert_eq!(after(&[150_000]).window(), LARGEST_WINDOW);
-        assert!((25..45).contains(&after(&[30, 40, 150_000, 30, 40]).usual().as_micros()));
+    }
+
+    #[test]
+    fn its_peak_shows_one_busy_backup_among_several_until_that_has_recovered() {
+        let mut round_trip = after(&[30, 30, 30, 30, 30, 30, 30, 30, 300]);
+        assert!((250..=300).contains(&round_trip.peak().as_micros()));
+        (0..200).for_each(|_| round_trip.add_sample(Duration::from_micros(30)));
+        assert_eq!(round_trip.peak(), Duration::from_micros(30));
     }
 }

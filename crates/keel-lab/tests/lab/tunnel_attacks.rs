@@ -3,11 +3,13 @@
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use keel::wire::mac_for;
 use keel_lab::Spec;
 use keel_lab::addresses::{Network, Side, host, node_tunnel, router_tunnel};
 use keel_lab::system::{command, wait};
+use keel_node::admin::{Connection, Request, Response};
+use keel_node::config::{AnyFunction, Config};
 use keel_packet::{ethernet, vxlan};
 
 use crate::support::intruder::{Edge, expect_routers_closed};
@@ -114,6 +116,26 @@ fn routers_take_no_bfd_or_vxlan_over_ipv6() -> Result<()> {
     [3784, 4784, 4789].into_iter().try_for_each(expect_open)
 }
 
+/// From then on a takeover needs no search. Returns the hash of the addresses that all shards were searched for.
+fn wait_until_searching_ends(lab: &TestLab) -> Result<u64> {
+    let searched = |node| {
+        let config = Config::load::<AnyFunction>(&lab.cluster().config_file(node))?;
+        let ask = async {
+            Ok(Connection::connect(config.address(), &config.credentials())
+                .await?
+                .ask(&Request::Searched)
+                .await?)
+        };
+        match lab.cluster().admin().enter(|| keel_node::process::block_on(ask))? {
+            Response::Searched(Some(it)) if it.shards.len() == usize::from(config.cluster.shards) => {
+                Ok(it.addresses)
+            }
+            _ => bail!("node {node} would search a shard that it inherited"),
+        }
+    };
+    wait::until("searching to end", || searched(0).and(searched(1)).and(searched(2)))
+}
+
 #[test]
 fn nodes_forward_nothing_to_the_addresses_in_any_nodes_file() -> Result<()> {
     let lab = TestLab::up(3, &[])?;
@@ -133,6 +155,8 @@ fn nodes_forward_nothing_to_the_addresses_in_any_nodes_file() -> Result<()> {
         assert!(account.contains("drop_infrastructure"), "{account}");
     }
     lab.expect_counted("drop_infrastructure", || Ok(sender.send_to(b"?", targets[2]).map(drop)?))?;
+
+    let first = wait_until_searching_ends(&lab)?;
 
     // One node returns with a member of etcd that no other file names, and to which flows are already open.
     let member = |port| server(77, port);
@@ -155,6 +179,7 @@ fn nodes_forward_nothing_to_the_addresses_in_any_nodes_file() -> Result<()> {
     flows.iter().try_for_each(|flow| flow.client.send_to(b"again", flow.remote).map(drop))?;
     expect_blocked(&flows[0].client, flows[0].remote, &flows[0].server)?;
     assert!(cluster.flows(&["--remote", &member(0).ip().to_string()])?.is_empty(), "a flow opened again");
+    assert_ne!(wait_until_searching_ends(&lab)?, first);
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
 }

@@ -319,13 +319,13 @@ impl<F: BurstFunction> Engine<F> {
         &self.settings
     }
 
-    /// How long this worker's backups usually take to acknowledge.
+    /// How long the slowest of this worker's backups has lately taken to acknowledge, up to the longest that is usual within a rack.
     #[inline]
-    pub fn round_trip(&self) -> Duration {
-        self.round_trip.usual()
+    pub fn peak_round_trip(&self) -> Duration {
+        self.round_trip.peak()
     }
 
-    /// By how much that is longer than it is within a rack.
+    /// By how much the usual round trip to this worker's backups is longer than it is within a rack.
     #[inline]
     pub fn excess_round_trip(&self) -> Duration {
         self.round_trip.excess()

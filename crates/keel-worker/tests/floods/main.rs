@@ -1,5 +1,6 @@
 //! One subscriber floods a worker by each way that leads to it, on a clock that only work moves.
 
+mod deficit;
 mod surges;
 
 use std::cell::{Cell, RefCell};
@@ -130,6 +131,8 @@ struct Queue {
     trains: VecDeque<(Time, Vec<u8>)>,
     /// What has come from the routers, if that is the way instead.
     ring: VecDeque<Packet>,
+    /// What is yet to come there, even in the middle of a round.
+    coming: VecDeque<Packet>,
     /// If so, the wire has had a backlog since then, of which an I/O thread has brought nothing.
     wire_unread_from: Option<Time>,
     /// Whether what the flooder would send comes from all the others instead.
@@ -222,6 +225,10 @@ impl Io for Queue {
     }
 
     fn read_wire<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<(Side, PacketRef<'a>)> {
+        let now = self.now().as_nanos();
+        while let Some(packet) = self.coming.pop_front_if(|&mut [_, sent_at]| sent_at <= now) {
+            self.ring.extend((self.ring.len() < RING_SLOTS).then_some(packet));
+        }
         let oldest = self.ring.front().map(|&[_, sent_at]| Time::from_nanos(sent_at));
         let packets = Vec::from_iter(self.ring.drain(..self.ring.len().min(PACKETS_IN_READ)));
         self.meter.spend(self.reading_takes * packets.len() as u32);
@@ -286,6 +293,7 @@ fn owner_with(way: Way, settings: Settings) -> (Worker<Meter>, Queue) {
         head,
         trains: VecDeque::new(),
         ring: VecDeque::new(),
+        coming: VecDeque::new(),
         wire_unread_from: None,
         is_spread: false,
         reading_takes: READING_TAKES,

@@ -43,10 +43,10 @@ use crate::wire::{Egress, Ingress, NextHop, Port};
 
 /// A worker with a CPU of its own polls for this long before it sleeps. Being woken costs both ends about as much.
 const POLL: Duration = Duration::from_micros(100);
-/// By default such a worker also gathers input for a quarter of the round trip to its backups, up to this long. Each round sends a
-/// train to each peer, and a busy peer that had to read ten short trains in place of one would fall further behind. Its rounds are
-/// then long, and so is the round trip. Among equals that is about two rounds, so nobody waits.
-const LONGEST_WAIT: Duration = Duration::from_micros(50);
+/// By default such a worker also begins no more rounds than this in the round trip to its slowest backup. Each round sends a train to
+/// each peer, and a busy peer that had to read thirty short trains in each of its own would fall further behind. Among equals a
+/// round trip is about three rounds, so nobody waits.
+const ROUNDS_IN_ROUND_TRIP: u32 = 8;
 /// Commands that one round takes from the mailbox, so that a stream of questions cannot starve the sockets.
 const COMMANDS_IN_ROUND: usize = 256;
 
@@ -176,7 +176,7 @@ impl<S: Service> Worker<S> {
             }
             if was_busy {
                 keel_stages::end_round(|| self.inspect(|worker| worker.counters()).into_iter());
-                let for_peers = (self.core.engine.round_trip() / 4).min(LONGEST_WAIT);
+                let for_peers = self.core.engine.peak_round_trip() / ROUNDS_IN_ROUND_TRIP;
                 let usual = if pinned { gathering.max(for_peers) } else { gathering };
                 let shortest_round = self.shortest_round.unwrap_or(usual);
                 while let Some(left) = shortest_round.checked_sub(crate::now().since(began)) {
