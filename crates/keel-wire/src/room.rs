@@ -7,8 +7,8 @@ pub(crate) const SOCKET_BUFFER: usize = 16 << 20;
 /// For what is only sampled, or read a little at a time. A flood fills it, and the kernel drops the rest.
 pub(crate) const SMALL_SOCKET_BUFFER: usize = 128 << 10;
 
-/// A lane's read ends once it has this many datagrams.
-pub(crate) const DATAGRAMS_IN_READ: usize = 2 * READ;
+/// A lane's read ends once it has this many datagrams. They can be a millisecond's work, for which the routers' rings are not read.
+pub(crate) const DATAGRAMS_IN_READ: usize = READ;
 /// Frames that may be on their way from one thread to another.
 pub(crate) const PASSED_ON: usize = 512;
 /// The buffers of one read, and of what it has passed on.
