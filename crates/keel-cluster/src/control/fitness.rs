@@ -18,6 +18,7 @@ use crate::{Delivery, PathReport};
 const STRETCH: Duration = Duration::from_millis(400);
 const BAD_STRETCHES: u32 = 3;
 /// One has gone badly if the worker dropped this share of its packets while it was late. What it drops at other times is a peer's fault.
+/// So it has if it made packets wait beyond the hold for this share of the time. Those of the shards that it backs up are dropped elsewhere.
 const MUCH_DROPPED: f64 = 0.1;
 /// A worker has room unless it is late for this share of a stretch.
 const OFTEN_LATE: f64 = 0.25;
@@ -55,8 +56,12 @@ pub(super) struct SelfCheck {
 
 #[derive(Clone, Default)]
 struct WorkerCheck {
-    /// The last report's time and counts.
-    last: Option<(Time, Delivery)>,
+    /// Of its last report.
+    reported_at: Option<Time>,
+    delivery: Delivery,
+    hold: Duration,
+    /// The time up to then is in the stretches.
+    counted_at: Time,
     present: Stretch,
     finished: Stretch,
     bad_in_a_row: u32,
@@ -67,6 +72,7 @@ struct WorkerCheck {
 struct Stretch {
     length: Duration,
     late: Duration,
+    beyond_hold: Duration,
     busy: Duration,
     handled: u64,
     /// While it was late.
@@ -76,6 +82,7 @@ struct Stretch {
 impl Stretch {
     fn is_bad(&self) -> bool {
         self.dropped as f64 > MUCH_DROPPED * (self.handled + self.dropped) as f64
+            || self.beyond_hold > self.length.mul_f64(MUCH_DROPPED)
     }
 
     fn has_room(&self) -> bool {
@@ -91,21 +98,37 @@ fn pace(packets: u64, time: Duration) -> f64 {
 impl WorkerCheck {
     /// A worker that keeps up reports at least once in a `grace`.
     fn note(&mut self, now: Time, report: &PathReport, grace: Duration) {
-        let new = report.delivery;
-        let Some((then, old)) = self.last.replace((now, new)) else { return };
-        let (length, stretch) = (now.since(then), &mut self.present);
+        let (new, old) = (report.delivery, std::mem::replace(&mut self.delivery, report.delivery));
+        let Some(reported_at) = self.reported_at.replace(now) else { return self.counted_at = now };
+        self.present.busy += new.busy.saturating_sub(old.busy);
+        self.present.handled += new.handled.saturating_sub(old.handled);
+        self.hold = report.hold;
+        let wait = now.since(reported_at.min(report.read_up_to));
+        let is_late = new.is_overloaded || wait > grace;
+        self.present.dropped += if is_late { new.dropped.saturating_sub(old.dropped) } else { 0 };
+        self.count_time(now, wait, is_late);
+    }
+
+    /// A worker reports only between rounds, and those of a very slow one take seconds.
+    fn note_silence(&mut self, now: Time) {
+        if let Some(reported_at) = self.reported_at.filter(|_| now.since(self.counted_at) >= STRETCH) {
+            self.count_time(now, now.since(reported_at), true);
+        }
+    }
+
+    /// Its input has had to `wait` for so long.
+    fn count_time(&mut self, now: Time, wait: Duration, is_late: bool) {
+        let (length, stretch) = (now.since(std::mem::replace(&mut self.counted_at, now)), &mut self.present);
         stretch.length += length;
-        stretch.busy += new.busy.saturating_sub(old.busy);
-        stretch.handled += new.handled.saturating_sub(old.handled);
-        if new.is_overloaded || length.max(now.since(report.read_up_to)) > grace {
+        if is_late {
             stretch.late += length;
-            stretch.dropped += new.dropped.saturating_sub(old.dropped);
+            stretch.beyond_hold += wait.saturating_sub(self.hold).min(length);
         }
         if stretch.length >= STRETCH {
             self.finished = std::mem::take(stretch);
-            self.bad_in_a_row = if self.finished.is_bad() { self.bad_in_a_row.saturating_add(1) } else { 0 };
-            self.with_room_in_a_row =
-                if self.finished.has_room() { self.with_room_in_a_row.saturating_add(1) } else { 0 };
+            let extend = |run: u32, goes_on: bool| if goes_on { run.saturating_add(1) } else { 0 };
+            self.bad_in_a_row = extend(self.bad_in_a_row, self.finished.is_bad());
+            self.with_room_in_a_row = extend(self.with_room_in_a_row, self.finished.has_room());
         }
     }
 }
@@ -142,12 +165,7 @@ impl Control {
     pub(super) fn check_worker(&mut self, now: Time, report: &PathReport) {
         let check = &mut self.self_check;
         check.workers.resize_with(check.workers.len().max(report.worker + 1), WorkerCheck::default);
-        let worker = &mut check.workers[report.worker];
-        worker.note(now, report, 2 * self.settings.probe_interval());
-        // With no packets to drop, only this shows that it is still slow.
-        if !worker.finished.has_room() && matches!(check.sentence, Some((Unfit::Slow, _))) {
-            check.prolong(now);
-        }
+        check.workers[report.worker].note(now, report, 2 * self.settings.probe_interval());
     }
 
     /// Takes in that a peer hears this node. A stall is a lapse only if the peers would not have sat it out.
@@ -162,9 +180,16 @@ impl Control {
         }
     }
 
-    /// Whether the node is to be out of the routes and have no shard, although it works.
-    pub(super) fn stands_aside(&mut self, now: Time) -> bool {
+    /// Whether the node is to be out of the routes and have no shard, even if its workers are `working`.
+    pub(super) fn stands_aside(&mut self, now: Time, working: bool) -> bool {
         let check = &mut self.self_check;
+        check.workers.iter_mut().filter(|_| working).for_each(|worker| worker.note_silence(now));
+        // With no packets to drop, only this shows that it is still slow.
+        if matches!(check.sentence, Some((Unfit::Slow, _)))
+            && !check.workers.iter().all(|it| it.finished.has_room())
+        {
+            check.prolong(now);
+        }
         check.out_of_touch_for +=
             now.since(std::mem::replace(&mut check.looked_at, now)).min(self.settings.stall());
         while check.lapses.pop_front_if(|at| now.since(*at) > LAPSES_WITHIN).is_some() {}

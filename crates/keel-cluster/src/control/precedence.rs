@@ -24,7 +24,7 @@ use crate::heartbeat::NodeSet;
 const TIME_TO_WRITE: Duration = Duration::from_millis(20);
 /// Once the other side has been seen to write, it has this long for the rest.
 const HEAD_START_OF_WRITERS: Duration = Duration::from_millis(300);
-/// A member of etcd that hears no majority takes writes for up to two election timeouts. This allows for twice the default.
+/// A member of etcd that hears no majority takes writes for up to two election timeouts. This allows for the default.
 const DEAF_MEMBER_WRITES_FOR: Duration = Duration::from_millis(100);
 /// A beacon has room to name a side whose nodes are numbered below this.
 pub(super) const NODES_IN_BEACON: usize = 512;

@@ -25,14 +25,22 @@ struct Loaded {
     starved: Vec<usize>,
     ms: u64,
     reported_at: Vec<u64>,
+    rounds_ms: Vec<u64>,
 }
 
 impl Loaded {
     fn new(nodes: usize) -> Self {
         let (loads, deliveries) = (vec![WELL; nodes], vec![Delivery::default(); nodes]);
         let cluster = Cluster::new(nodes, 2, 6 * nodes).in_newest_format();
-        let mut loaded =
-            Self { cluster, loads, deliveries, starved: Vec::new(), ms: 0, reported_at: vec![0; nodes] };
+        let mut loaded = Self {
+            cluster,
+            loads,
+            deliveries,
+            starved: Vec::new(),
+            ms: 0,
+            reported_at: vec![0; nodes],
+            rounds_ms: vec![20; nodes],
+        };
         loaded.run(1000);
         loaded
     }
@@ -51,11 +59,12 @@ impl Loaded {
                 delivery.dropped += offered - handled;
                 delivery.busy += Duration::from_micros(1000 * handled / capacity);
                 delivery.is_overloaded = offered > capacity;
-                if !is_stalled && self.ms >= self.reported_at[node] + 20 {
+                if !is_stalled && self.ms >= self.reported_at[node] + self.rounds_ms[node] {
                     self.reported_at[node] = self.ms;
                     let report = PathReport {
                         read_up_to: self.cluster.now,
                         delivery: *delivery,
+                        hold: Duration::from_millis(200),
                         ..PathReport::default()
                     };
                     self.cluster.nodes[node].handle_path_report(self.cluster.now, &report);
@@ -131,6 +140,16 @@ fn a_node_that_only_load_shows_to_be_slow_stays_out_twice_as_long_each_time() {
         absence / 1000
     });
     assert_eq!(absences, [2, 4, 8]);
+}
+
+#[test]
+fn a_node_that_drops_nothing_itself_goes_if_it_acknowledges_too_late() {
+    for round_ms in [320, 10_000] {
+        let mut it = Loaded::new(4);
+        (it.loads[2].offered, it.rounds_ms[2]) = (0, round_ms);
+        assert!(it.time_until(|it| it.is_out(2)) <= 2000, "with rounds of {round_ms} ms");
+        assert!((0..12_000).all(|_| (it.run(1), it.is_out(2)).1), "with rounds of {round_ms} ms");
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A worker that is slow is warned of, and keeps its shards. One that has hung loses them, as does a main thread.
+//! A worker that is slow is warned of, and keeps its shards unless most nodes do better. One that has hung loses them, as does a main thread.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -19,23 +19,45 @@ const VICTIM: usize = 2;
 /// A round reads two sockets at least, so it then takes longer than a hung worker is given, or `cluster.hold_ms`.
 const EACH_READ_TAKES: Duration = Duration::from_millis(160);
 
+/// Two nodes of three have one, so it would gain nothing.
 #[test]
 fn a_slow_worker_is_warned_of_and_not_replaced() -> Result<()> {
     for timers in [&[][..], &FIXED_TIMERS] {
-        steadily(|| TestLab::up(3, timers), slow_a_worker_down)?;
+        steadily(|| TestLab::up(3, timers), slow_most_workers_down)?;
     }
     Ok(())
 }
 
-fn slow_a_worker_down(lab: &SteadyLab) -> Result<()> {
-    let traffic = start_load(lab)?;
-    let (calm, worker) = (lab.calm()?, lab.thread(VICTIM, "worker-0")?);
-    let is_over = AtomicBool::new(false);
+#[test]
+fn a_node_whose_worker_alone_is_slow_stands_aside_until_that_ends() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let traffic = start_load(&lab)?;
+    while_slow(&lab, &[VICTIM], || {
+        lab.expect_warning("n2 is too slow, and dropped packets")?;
+        lab.cluster().wait_until_protected_without(VICTIM)?;
+        expect_service(&traffic)
+    })?;
+    lab.wait_until_settled()?;
+    expect_promises_kept(&lab, traffic)
+}
+
+fn while_slow(lab: &TestLab, nodes: &[usize], check: impl FnOnce() -> Result<()>) -> Result<()> {
+    let workers = nodes.iter().map(|&node| lab.thread(node, "worker-0")).collect::<Result<Vec<_>>>()?;
+    let is_over = &AtomicBool::new(false);
     thread::scope(|scope| {
-        let brake = scope.spawn(|| slow_down(worker, &is_over));
-        let warned = wait::sleep(Duration::from_secs(4)).and_then(|()| lab.expect_warning("on n2 is slow"));
+        let brakes =
+            Vec::from_iter(workers.iter().map(|&worker| scope.spawn(move || slow_down(worker, is_over))));
+        let outcome = check();
         is_over.store(true, Ordering::Relaxed);
-        brake.join().expect("it does not panic").and(warned)
+        brakes.into_iter().try_for_each(|brake| brake.join().expect("it does not panic")).and(outcome)
+    })
+}
+
+fn slow_most_workers_down(lab: &SteadyLab) -> Result<()> {
+    let (traffic, calm) = (start_load(lab)?, lab.calm()?);
+    while_slow(lab, &[1, VICTIM], || {
+        wait::sleep(Duration::from_secs(4))?;
+        lab.expect_warning("on n2 is slow")
     })?;
     lab.expect_timely_heartbeats()?;
     expect_service(&traffic)?;

@@ -28,6 +28,16 @@ fn no_flow_stops_for_over_300_ms_after_a_kill() -> Result<()> {
     expect_quick_takeover(&lab, traffic, victim)
 }
 
+/// etcd's own timeout is a second here.
+#[test]
+fn nor_does_the_takeover_wait_for_etcd_to_miss_its_leader() -> Result<()> {
+    Kind::Timed.declare()?;
+    let lab = TestLab::exactly(&Spec { etcd_tls: true, ..spec(3, &["etcd.heartbeat_ms=200"])? })?;
+    let traffic = Traffic::start(&lab, LOAD)?;
+    let victim = lab.cluster().wait_for_etcd_leader()?;
+    expect_quick_takeover(&lab, traffic, victim)
+}
+
 /// etcd needs the member on n1, whose streams TCP would try again only seconds after the mend.
 #[test]
 fn nor_does_one_just_after_a_member_of_etcd_was_cut_off() -> Result<()> {

@@ -22,11 +22,11 @@ fn dry_run(text: &str) -> Result<String, String> {
 
 #[test]
 fn etcds_command_line_follows_from_the_file() {
-    let words = dry_run(&format!("{FILE}data_dir = '/srv/e'\nheartbeat_ms = 10")).unwrap();
+    let words = dry_run(&format!("{FILE}data_dir = '/srv/e'\nheartbeat_ms = 12")).unwrap();
     for word in [
         "--data-dir=/srv/e",
-        "--heartbeat-interval=10",
-        "--election-timeout=50",
+        "--heartbeat-interval=12",
+        "--election-timeout=60",
         "--listen-peer-urls=http://10.0.0.1:3380",
     ] {
         assert!(words.lines().any(|it| it == word), "{word} is not in {words}");
