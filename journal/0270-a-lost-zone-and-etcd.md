@@ -35,7 +35,7 @@ With the real planner in simulated time, and an etcd that makes two transactions
 | Nodes | 24 | 48 | 96 | 240 |
 |---|---|---|---|---|
 | Transactions with the outbox alone | 21 to 32 | 56 to 64 | | 287 |
-| With one writer | 4 to 5 | 7 to 9 | 15 | TWOFORTY |
+| With one writer | 4 to 5 | 7 to 9 | 15 |  |
 
 ## Not chosen
 | | |

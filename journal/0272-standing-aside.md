@@ -6,7 +6,7 @@ A node that ran for 2 ms in every 137 kept its shards, and a quarter of the clus
 
 ## Who judges
 Its peers see only that their own packets go stale, which a bad path or a dead partner causes too. The node knows whether its own worker was late when it dropped them. And a node that flaps must be kept out of the routes, which only it can do.
-So it judges itself, and resigns as it does for a hung worker. That needed one field in the heartbeat, and no change to the reconciler or to any rule.
+So it judges itself, and resigns as it does for a hung worker or for lost routers. That needed one field in the heartbeat, and no change to the reconciler or to any rule.
 
 ## By what
 | Signal | |
@@ -21,6 +21,7 @@ A worker that polls is always at work, so its peers' figure is only their rate. 
 ## Wrong guesses
 - That a peer has room if its last 400 ms were good. In the simulator all four nodes were slow and recovered together, and the last to finish its stretch stood aside. A peer must now have had room for as long as the node has been failing.
 - That a slow worker reports its drops in time. In the lab, one that took 160 ms for each read stayed for 23 s, and returned after 2: it reports between rounds, and those took seconds. Silence now counts, and so does any wait beyond the hold, for which the owners of the shards that it backs up drop packets.
+- That a node which loses touch is at fault if its peers do not. In seed 14 of the simulator the peers kept crashing, came back with no memory of it, and the one sound node stood aside just when a shard needed it. Lapses are now forgotten when a peer restarts, and a node that flaps stays in contact.
 - That of two nodes which stand aside, both should return when a third of five dies. One is enough to give the other its majority.
 
 ## Measured

@@ -20,7 +20,12 @@ Its price: while the whole network is held down, for 4 to 16 s after a storm, a 
 | Full-size probes in 20 ms, 48 nodes, while nothing is lost | 16 | 6 |
 | In lasting trouble | 47 | 20 |
 | Suspects pinged at the full rate, in the long run | 4 | 1 |
+| Full-size pings a second over ways that are only lossy, in the long run | 16,000 | About 70. The rest are small |
 | Runs of the detector in a second, over nine nodes | One for each heartbeat | 500 |
 
-Two smaller budgets failed tests of the simulator, and were dropped. With one calm probe in 20 ms, a path that only loses large datagrams was not found in 300 ms unless it carried some. With half a test's rate of pings,
+A first version had no small pings. On 48 machines with much stolen time it still sent 26 MB/s a node.
+
+Three smaller budgets failed tests of the simulator, and were dropped. With one calm probe in 20 ms, a path that only loses large datagrams was not found in 300 ms unless it carried some. With half a test's rate of pings,
 a node whose loss came back was given up in 913 ms, where 700 are allowed.
+With 10 probes in trouble, a node of 48 whose MTU had shrunk was given up in 231 to 341 ms. Testing all paths at once at the first loss, or at the first missed probe, did not mend that, and why was not found.
+So with jumbo frames a worker in trouble may still send 9 MB/s of probes. A smaller `cluster.mtu` lowers that in proportion.

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use keel_cluster::{Failure, Finding, Registration, Suspect, WITNESSES};
+use keel_cluster::{Failure, Finding, Grade, Registration, Suspect, WITNESSES};
 use keel_state::{Member, NodeId, Settings, Time, WorkerNumber};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -55,6 +55,15 @@ const RECHECK_AFTER: u32 = 10;
 const TESTS_AT_ONCE: usize = 4;
 /// In the long run all tests together send no more than those of one suspect would. They may be ahead of that by so many probe intervals.
 const AHEAD_BY: u32 = 100;
+
+/// On a busy or noisy network some peer is always a suspect, and jumbo pings would take more of it than the log. So a way that
+/// still carries full-size datagrams is tested with those only if they have come to under so many in each probe interval,
+/// give or take the first of these spans. No more is owed than the second.
+const FULL_SIZE_IN_INTERVAL: u32 = 1;
+const FULL_SIZE_CREDIT: Duration = Duration::from_secs(20);
+const FULL_SIZE_DEBT: Duration = Duration::from_secs(120);
+/// Added to the [place](Ping::place) of a ping that is not full-size. Nor is its answer.
+const SMALL: u8 = 0x80;
 
 /// Who is pinged in a test, by place: the suspect, its relay each way, and the witnesses.
 const RELAYS: Range<usize> = 1..3;
@@ -99,6 +108,7 @@ struct Tally {
     /// Tells this test's answers from late ones to an earlier test.
     number: u32,
     began_at: Time,
+    is_small: bool,
     /// By place. The node in a place may change during a test.
     sent: [u32; PINGED],
     answers: [u32; PINGED],
@@ -133,10 +143,11 @@ enum Outcome {
 
 impl Tally {
     fn count(&mut self, now: Time, answer: &Ping) {
-        let Some(answers) = self.answers.get_mut(usize::from(answer.place)) else { return };
+        let place = answer.place & !SMALL;
+        let Some(answers) = self.answers.get_mut(usize::from(place)) else { return };
         *answers = answers.saturating_add(1);
         let (index, (due, since)) = (answer.index.get(), self.answered);
-        if answer.place != 0 {
+        if place != 0 {
             return;
         }
         // It may only have been overtaken.
@@ -232,12 +243,13 @@ pub(crate) struct Pings {
     next_burst_at: Time,
     /// When the bursts so far will have been paid for.
     paid_at: Time,
+    full_size_paid_at: Time,
 }
 
 impl Pings {
     pub fn new(me: NodeId, probe_interval: Duration) -> Self {
-        let (peers, tests, tests_begun, next_burst_at, paid_at) = Default::default();
-        Self { me, probe_interval, peers, tests, tests_begun, next_burst_at, paid_at }
+        let (peers, tests, tests_begun, next_burst_at, paid_at, full_size_paid_at) = Default::default();
+        Self { me, probe_interval, peers, tests, tests_begun, next_burst_at, paid_at, full_size_paid_at }
     }
 
     pub fn meet(&mut self, node: &Registration) {
@@ -316,6 +328,10 @@ impl Pings {
                 test.tally =
                     Tally { number: self.tests_begun, began_at: now, answered: (0, now), ..Tally::default() };
             }
+            let may_be_small = test.suspect.grade > Grade::Dead && !test.suspect.is_rejected;
+            let is_overdrawn = self.full_size_paid_at > now + FULL_SIZE_CREDIT;
+            test.tally.is_small =
+                may_be_small && if test.tally.sent[0] == 0 { is_overdrawn } else { test.tally.is_small };
             let has_lasted = now.since(test.suspected_at) > PERSISTENT_AFTER * self.probe_interval;
             let is_persistent = has_room && (has_lasted || test.suspect.may_relapse);
             let failure = test.tally.failure(now).filter(|_| !test.suspect.is_rejected);
@@ -368,7 +384,7 @@ impl Pings {
         findings.into_values().collect()
     }
 
-    fn send_burst(&self, now: Time, test: &mut Test, io: &mut impl Io) {
+    fn send_burst(&mut self, now: Time, test: &mut Test, io: &mut impl Io) {
         let Suspect { node, relays: [out, back], ref witnesses, .. } = test.suspect;
         let pinged = [Some(node), out, back.filter(|_| back != out)].into_iter();
         let pinged = pinged.chain(witnesses.iter().copied().map(Some)).zip(0..PINGED as u8);
@@ -387,19 +403,28 @@ impl Pings {
                 from,
                 to: to.0.into(),
                 back,
-                place,
+                place: if test.tally.is_small { place | SMALL } else { place },
                 index,
                 sent_at,
                 calm_ms,
             };
             self.send(out.unwrap_or(to), ping, io);
             test.tally.sent[usize::from(place)] += 1;
+            if !test.tally.is_small {
+                let paid_at = self.full_size_paid_at.max(now) + self.probe_interval / FULL_SIZE_IN_INTERVAL;
+                self.full_size_paid_at = paid_at.min(now + FULL_SIZE_DEBT);
+            }
         }
     }
 
     fn send(&self, next_hop: NodeId, ping: Ping, io: &mut impl Io) {
         if let Some(&(member, workers)) = self.peers.get(&next_hop) {
-            io.send_probe(member, WorkerNumber(ping.worker.get()).among(workers), ping.as_bytes(), true);
+            io.send_probe(
+                member,
+                WorkerNumber(ping.worker.get()).among(workers),
+                ping.as_bytes(),
+                ping.place & SMALL == 0,
+            );
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Has a node *stand aside* when it is neither dead nor well: it keeps dropping its packets for want of time, or keeps losing touch.
 //!
 //! Its heartbeats still come, so its peers would keep it. Only the node can tell whose fault the loss is. It compares itself with
-//! them, and then has itself replaced as it would for a hung worker. So nobody stands aside unless most do better.
+//! them, so nobody stands aside unless most do better. A slow one then has itself replaced as it would for a hung worker. One that
+//! flaps hands its shards over as if it had no routers, since it is better than nothing as a backup.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -151,6 +152,15 @@ impl SelfCheck {
         }
     }
 
+    pub fn is_aside(&self) -> bool {
+        self.is_aside
+    }
+
+    /// A peer that has just started cannot say that it would have done better, and its end may be why this node lost touch.
+    pub fn forget_lapses(&mut self) {
+        self.lapses.clear();
+    }
+
     /// Takes in that the node has got work by a failover.
     pub fn note_failover(&mut self, now: Time) {
         self.busy_until = now + BUSY_FOR;
@@ -180,14 +190,25 @@ impl Control {
         }
     }
 
-    /// Whether the node is to be out of the routes and have no shard, even if its workers are `working`.
-    pub(super) fn stands_aside(&mut self, now: Time, working: bool) -> bool {
+    /// Decides whether the node stands aside, and returns whether it is then to be replaced even if its workers are `working`.
+    pub(super) fn review_fitness(&mut self, now: Time, working: bool) -> bool {
+        let was_aside = self.self_check.is_aside;
+        self.self_check.is_aside = self.stands_aside(now, working);
+        if self.self_check.is_aside != was_aside {
+            self.plan_at = now;
+            self.self_check
+                .sentence
+                .filter(|_| !was_aside)
+                .inspect(|(why, _)| warn!("{}", why.warning(&self.members.name(self.me.node))));
+        }
+        self.self_check.fitness() == Fitness::Aside(Unfit::Slow)
+    }
+
+    fn stands_aside(&mut self, now: Time, working: bool) -> bool {
         let check = &mut self.self_check;
         check.workers.iter_mut().filter(|_| working).for_each(|worker| worker.note_silence(now));
         // With no packets to drop, only this shows that it is still slow.
-        if matches!(check.sentence, Some((Unfit::Slow, _)))
-            && !check.workers.iter().all(|it| it.finished.has_room())
-        {
+        if !check.workers.iter().all(|it| it.finished.has_room()) {
             check.prolong(now);
         }
         check.out_of_touch_for +=
@@ -219,14 +240,7 @@ impl Control {
         let (patience, check) = (self.detector.turn() + self.timers().timeout(), &mut self.self_check);
         let is_in_touch = check.out_of_touch_for <= self.settings.min_timeout;
         check.needed_since = (is_needed && is_in_touch).then(|| check.needed_since.unwrap_or(now));
-        let is_aside =
-            !is_needed || check.is_aside && check.needed_since.is_none_or(|at| now.since(at) < patience);
-        if let (false, true, Some((why, _))) =
-            (std::mem::replace(&mut check.is_aside, is_aside), is_aside, check.sentence)
-        {
-            warn!("{}", why.warning(&self.members.name(self.me.node)));
-        }
-        is_aside
+        !is_needed || check.is_aside && check.needed_since.is_none_or(|at| now.since(at) < patience)
     }
 
     fn find_unfit(&self, now: Time) -> Option<Unfit> {

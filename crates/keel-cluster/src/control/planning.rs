@@ -3,7 +3,7 @@
 use keel_state::{Entry, Member, ShardId, Time};
 
 use super::pace::RETRY;
-use super::{Action, Control, Routers};
+use super::{Action, Control};
 use crate::reconciler::{Awaited, Reconciler, Step};
 use crate::{Command, Failover, Layout, Proposal, Rewrite};
 
@@ -56,7 +56,7 @@ impl Control {
             self.actions.push_back(Action::Provide(held + more));
         }
         let unrouted = self.detector.unrouted();
-        let me = (self.routers == Routers::Lost).then_some(self.me.node);
+        let me = self.is_unrouted().then_some(self.me.node);
         self.members.set_unrouted(unrouted.chain(me).collect());
         self.detector.set_partners(self.map.partners_of(self.me));
         self.review_silence(now);

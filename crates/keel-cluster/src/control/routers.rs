@@ -56,6 +56,11 @@ impl Control {
         lost
     }
 
+    /// Whether its shards are to go to nodes that are in the routes.
+    pub(super) fn is_unrouted(&self) -> bool {
+        self.routers == Routers::Lost || self.self_check.is_aside()
+    }
+
     /// Takes in the state of BFD with the routers.
     pub fn set_routers(&mut self, routers: Routers) {
         if std::mem::replace(&mut self.routers, routers) != routers && routers == Routers::Lost {

@@ -74,7 +74,7 @@ pub(crate) enum Fitness {
     Aside(Unfit),
 }
 
-/// Why a node that runs has had itself replaced.
+/// Why a node that runs has given up its shards and its routes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unfit {
     /// It kept dropping packets for want of time, and got through far fewer than its peers can.

@@ -217,6 +217,16 @@ fn a_node_whose_link_flaps_stays_out_of_the_routes_and_for_longer_each_time() {
 }
 
 #[test]
+fn a_node_that_flaps_is_still_a_backup_at_once_if_no_other_can_be() {
+    let mut it = Loaded::new(3);
+    assert!((0..8).any(|_| !it.flap(2)));
+    it.cluster.dead = vec![1];
+    // The flaps have lifted the timeout to its ceiling.
+    it.run(180);
+    assert!(it.cluster.map.iter().flatten().all(|entry| entry.is_holder(member(2))));
+}
+
+#[test]
 fn all_return_to_the_routes_each_time_that_the_whole_network_flaps() {
     let mut it = Loaded::new(4);
     for _ in 0..20 {
