@@ -20,6 +20,8 @@ const COMMIT: &str = git_version::git_version!(args = ["--always", "--exclude=*"
 enum Command {
     /// Make a new cluster's key, and a configuration and a certificate for each of its nodes.
     Init(Box<commands::Init>),
+    /// Write the configuration of a further node, from that of another.
+    NewNode(commands::NewNode),
     /// Make a certificate for etcd, for a node or a router that `keel init` was not told of.
     Certify(commands::Certify),
     /// Run a node. On SIGTERM it gives its shards away, and then exits.
@@ -53,6 +55,7 @@ impl Command {
         let config = || Config::load(file);
         cli::done(match self {
             Self::Init(command) => command.run(),
+            Self::NewNode(command) => command.run(),
             Self::Certify(command) => command.run(),
             Self::Node => keel::node::run(config()?),
             Self::Flows(command) => command.run(&config()?),

@@ -13,7 +13,7 @@ mod who;
 pub use self::capture::Capture;
 pub use self::explain::Explain;
 pub use self::flows::Flows;
-pub use self::init::{Certify, Init};
+pub use self::init::{Certify, Init, NewNode};
 pub use self::release::apply;
 pub use self::resend::Resend;
 pub use self::subscriber::Subscriber;

@@ -3,6 +3,8 @@
 mod certificates;
 mod choices;
 mod demand;
+mod ipv6;
+mod new_node;
 mod report;
 mod template;
 #[cfg(test)]
@@ -11,7 +13,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, BufRead, IsTerminal, Write};
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -24,7 +26,8 @@ use keel_state::{Member, NodeId};
 pub use self::certificates::Certify;
 use self::certificates::{AUTHORITY_FILE, AUTHORITY_KEY_FILE};
 use self::choices::{Choices, Dialogue};
-
+use self::ipv6::Ipv6;
+pub use self::new_node::NewNode;
 use self::template::Template;
 use crate::config::{Config, parse_prefix, shard_limit};
 use crate::output::{can_ask, fact, say};
@@ -44,6 +47,8 @@ const VXLAN_PORT: u16 = 4789;
 const SHARDS_PER_WORKER: usize = 12;
 /// The count can never change, so a small cluster gets room to grow.
 const LEAST_WORKERS: usize = 4;
+/// A worker serves at least so many, however few a pilot has.
+const SUBSCRIBERS_PER_WORKER: f64 = 5000.0;
 /// A larger table takes too long to copy after a failure.
 const FLOWS_PER_SHARD: f64 = 4e6;
 /// The default of `cluster.copies`.
@@ -110,6 +115,8 @@ pub struct Init {
     /// Keep no log of who held each block of ports.
     #[arg(long)]
     no_log: bool,
+    #[command(flatten)]
+    ipv6: Ipv6,
 }
 
 #[derive(Clone)]
@@ -213,6 +220,15 @@ impl Init {
                 "warning: at its full size the cluster has {workers} workers, and {shards} shards cannot keep them busy. For more shards, \
                  begin with more addresses or more nodes.\n"
             );
+        } else if usize::from(shards) < SHARDS_PER_WORKER * LEAST_WORKERS {
+            text += &format!(
+                "warning: {shards} shards are few, and the cluster can never have more. At most {shards} workers can share its load, \
+                 however many addresses it gets. If it may grow, begin with a pool of {} addresses or more.\n",
+                SHARDS_PER_WORKER * LEAST_WORKERS
+            );
+        }
+        if self.nodes.len() == COPIES {
+            text += "warning: with two nodes, forwarding stops while either is down. It takes three to survive a failure.\n";
         }
         let blocks = config.plan.first_block().map_or(0, |[first, last]| {
             self.addresses() * ((usize::from(u16::MAX - first) + 1) / usize::from(last - first + 1))
@@ -258,6 +274,7 @@ impl Init {
                  --interfaces"
             );
         }
+        self.ipv6.check([self.inside_routers.len(), self.outside_routers.len()])?;
         let distance = self.inside.to_bits().abs_diff(self.outside.to_bits()) as usize;
         ensure!(
             self.vxlan.is_some() || distance >= self.nodes.len(),
@@ -270,8 +287,10 @@ impl Init {
 
     /// Each is taken to serve as many subscribers as now.
     fn workers_when_grown(&self) -> usize {
-        ((self.nodes.len() * usize::from(self.workers)) as f64 * self.choices.growth(&self.subscribers))
-            .ceil() as usize
+        let (now, growth) =
+            ((self.nodes.len() * usize::from(self.workers)) as f64, self.choices.growth(&self.subscribers));
+        let busy = f64::from(self.choices.max_subscribers(&self.subscribers)) / SUBSCRIBERS_PER_WORKER;
+        (now.min(busy) * growth).max(now).ceil() as usize
     }
 
     fn shards(&self) -> u16 {
@@ -294,7 +313,8 @@ impl Init {
              {AUTHORITY_KEY_FILE} elsewhere, for `keel certify`.\n"
         );
         let start = self.etcd.is_empty().then_some("Start the services keel-etcd and keel on every node.\n");
-        self.makes_certificates().then_some(&*install).into_iter().chain(start).collect()
+        let create = "Once the nodes run, run `keel create` on one of them.\n";
+        self.makes_certificates().then_some(&*install).into_iter().chain(start).chain([create]).collect()
     }
 
     /// The first of each zone, then the second of each, and so on.
@@ -347,6 +367,7 @@ impl Init {
             file.section("log").set("directory", LOG_DIRECTORY);
         }
         file.section("firewall.rules").comment_out();
+        self.ipv6.fill(&mut file);
         file.text()
     }
 
@@ -363,16 +384,28 @@ impl Init {
         ];
         for (at, (side, first, routers)) in sides.into_iter().enumerate() {
             let section = file.section(side).set("address", own(first).to_string());
+            let (first6, routers6) = self.ipv6.sides()[at];
+            if let Some(first) = first6 {
+                section.set(
+                    "ipv6_address",
+                    Ipv6Addr::from_bits(first.to_bits().saturating_add(number as u128)).to_string(),
+                );
+            }
             if let Some(interface) = self.interfaces.get(at) {
                 section.unset("vni").set("interface", interface.as_str());
             }
-            file.repeat(&format!("{side}.routers"), routers, |section, router| {
-                section.set("address", router.address.to_string());
-                match router.tunnel {
-                    Some(tunnel) => section.set("tunnel", end(tunnel)),
-                    None => section.unset("tunnel"),
-                };
-            });
+            file.repeat(
+                &format!("{side}.routers"),
+                &Vec::from_iter(routers.iter().enumerate()),
+                |section, &(at, router)| {
+                    section.set("address", router.address.to_string());
+                    routers6.get(at).inspect(|address| _ = section.set("ipv6_address", address.to_string()));
+                    match router.tunnel {
+                        Some(tunnel) => section.set("tunnel", end(tunnel)),
+                        None => section.unset("tunnel"),
+                    };
+                },
+            );
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use keel_cluster::{Placement, Registration};
-use keel_functions::Flow;
+use keel_functions::{Flow, Wide};
 use keel_state::RecordShape;
 
 use crate::config::memory::{CopyMemory, gigabytes};
@@ -32,14 +32,19 @@ pub(super) fn settings(config: &Config) -> String {
 /// What the busiest of the `nodes` holds, and needs for that.
 pub(super) fn needs(config: &Config, nodes: &[Registration]) -> String {
     let placement = Placement::new(shard_limit::layout(nodes), config.cluster.shards.into());
-    let memory = CopyMemory::new(&*config.common.plan, RecordShape::of::<Flow>());
+    let shape =
+        if config.has_wide_records() { RecordShape::of::<Flow<Wide>>() } else { RecordShape::of::<Flow>() };
+    let memory = CopyMemory::new(&*config.common.plan, shape);
     let zones: BTreeSet<_> = nodes.iter().filter_map(|node| node.zone.as_ref()).collect();
     let those = |is_down: &dyn Fn(&Registration) -> bool| {
         nodes.iter().filter(|node| is_down(node)).map(|node| node.member.node).collect::<Vec<_>>()
     };
     let cases: [(_, Vec<_>); 3] = [
         ("with all up", vec![Vec::new()]),
-        ("with a node down", nodes.iter().map(|down| vec![down.member.node]).collect()),
+        (
+            "with a node down",
+            nodes.iter().filter(|_| nodes.len() > 2).map(|down| vec![down.member.node]).collect(),
+        ),
         (
             "with a zone down",
             zones.iter().map(|&zone| those(&|node| node.zone.as_ref() == Some(zone))).collect(),

@@ -34,6 +34,12 @@ impl Template {
         self.0.splice(at..=at, copies);
     }
 
+    /// One that the example lacks.
+    pub fn add(&mut self, name: &str) -> &mut Section {
+        self.0.last_mut().expect("the example has sections").0.push(String::new());
+        self.0.push_mut(Section(vec![format!("[{name}]")]))
+    }
+
     pub fn remove(&mut self, name: &str) {
         self.0.remove(self.find(name));
     }

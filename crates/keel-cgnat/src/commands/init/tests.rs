@@ -162,6 +162,12 @@ fn tables_follow_the_timeouts_and_shards_the_size_to_grow_to() {
         (format!("{small} --udp-s 120 --tcp-transitory-s 60 --port-rest-s 60"), None, "flows.max = 4500000"),
         (format!("{small} --grow-to 160000"), None, "cluster.shards = 144"),
         (format!("{small} --grow-to 8000000"), None, "600 workers, and 300 shards"),
+        (
+            "--pool 10.9.0.0/28 --max-subscribers 500 --grow-to 200000 --workers 8".to_owned(),
+            None,
+            "has 40 workers, and 16 shards",
+        ),
+        ("--pool 10.9.0.0/28 --max-subscribers 500".to_owned(), None, "16 shards are few"),
         (format!("{small} --zones a,a,b"), None, "with a zone down: 40000 subscribers, 48 copies"),
         (format!("{small} --zones a,b"), None, "2 names for 3 nodes"),
         (
@@ -201,4 +207,58 @@ fn a_mistake_is_named_and_writes_nothing() {
         assert!(error.contains(named), "{wrong}: {error}");
         assert!(!init.folder.exists());
     }
+}
+
+const IPV6: &str = "--ipv6 2001:db8:100::/40,2001:db8:200::/40 --icmp-source6 2001:db8::1 --inside6 2001:db8:0:1::a \
+    --inside-routers6 2001:db8:0:1::1,2001:db8:0:1::2 --outside6 2001:db8:0:2::a --outside-routers6 2001:db8:0:2::1";
+
+#[test]
+fn two_nodes_are_warned_of_and_the_next_steps_end_with_create() {
+    let init = init("two", &format!("{COMMON} {VXLAN}").replace(",c=10.0.0.3", ""));
+    let report = init.write().unwrap();
+    fs::remove_dir_all(&init.folder).unwrap();
+    assert!(
+        report.contains("with two nodes")
+            && report.contains("`keel create`")
+            && !report.contains("node down"),
+        "{report}"
+    );
+}
+
+#[test]
+fn with_ipv6_every_node_and_router_has_its_address_and_the_filter_has_them_all() {
+    for wire in [VXLAN, XDP] {
+        let init = init("ipv6", &format!("{COMMON} {wire} {IPV6}"));
+        let (files, last) = init.files().unwrap();
+        assert!(last.plan.shard_of_inside("2001:db8:200:700::1".parse().unwrap()).is_some());
+        assert_eq!(last.wire.outside.ipv6_address, "2001:db8:0:2::c".parse().ok());
+        assert_eq!(last.wire.inside.routers[1].ipv6_address, "2001:db8:0:1::2".parse().ok());
+        let filter = &files.iter().find(|it| it.0.ends_with(FILTER_FILE)).unwrap().1;
+        assert!(["2001:db8:0:1::b", "2001:db8:0:2::1"].iter().all(|it| filter.contains(it)), "{filter}");
+    }
+    let lacking = init("ipv6", &format!("{COMMON} {VXLAN} {IPV6}").replace(",2001:db8:0:1::2", ""));
+    assert!(lacking.files().err().unwrap().to_string().contains("1 addresses for 2 routers"));
+}
+
+#[test]
+fn a_new_nodes_file_is_the_one_that_init_would_have_written() {
+    let init = init("new-node", &format!("{COMMON} {VXLAN} {IPV6} --zones x,y,z"));
+    init.write().unwrap();
+    let [like, file] = ["a.toml", "c.toml"].map(|name| init.folder.join(name));
+    let expected = fs::read_to_string(&file).unwrap();
+    let run = |zone: Option<&str>| {
+        let node = ("c".to_owned(), Ipv4Addr::new(10, 0, 0, 3));
+        NewNode { like: like.clone(), node, zone: zone.map(str::to_owned) }
+            .run()
+            .map_err(|it| format!("{it:#}"))
+    };
+    assert!(run(Some("z")).unwrap_err().contains("exists"));
+    fs::remove_file(&file).unwrap();
+    assert!(run(None).unwrap_err().contains("--zone"));
+    // As an editor on Windows saves it.
+    let saved = |text: String| format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    fs::write(&like, saved(fs::read_to_string(&like).unwrap())).unwrap();
+    run(Some("z")).unwrap();
+    assert_eq!(fs::read_to_string(&file).unwrap(), saved(expected));
+    fs::remove_dir_all(&init.folder).unwrap();
 }
