@@ -1,4 +1,4 @@
-//! Sends events to the collector, in any [`Format`] and over any [`Transport`]. [`Deliveries`] decides when they have arrived.
+//! Sends events to the collector, in any [`Format`] and over any [`Transport`](super::transport::Transport). [`Deliveries`] decides when they have arrived.
 
 use std::sync::mpsc::Receiver;
 
