@@ -29,9 +29,9 @@ impl<const N: usize> RecordKey for [Key; N] {
 }
 
 impl HashKey {
-    /// Each part is mixed with the hash of those before it, so that parts cannot be swapped or cancel out.
+    /// The hash of a key. Each part is mixed with the hash of those before it, so that parts cannot be swapped or cancel out.
     #[inline(always)]
-    pub(crate) fn hash(self, key: &impl RecordKey) -> u64 {
+    pub fn hash(self, key: &impl RecordKey) -> u64 {
         let fold = |one: u64, other: u64| {
             let product = u128::from(one) * u128::from(other);
             product as u64 ^ (product >> 64) as u64

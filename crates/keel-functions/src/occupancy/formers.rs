@@ -1,15 +1,13 @@
 //! The records of [former](crate::former) connections, counted against the side that opened their successors.
 
-use std::collections::BTreeMap;
-
 use keel_state::Side;
 
-use super::footprint::add;
+use super::counts::Counts;
 use crate::{Flow, Layout, SubscriberId};
 
 #[derive(Default)]
 pub(crate) struct Formers {
-    own: BTreeMap<SubscriberId, u32>,
+    own: Counts,
     inbound: usize,
 }
 
@@ -17,7 +15,7 @@ impl Formers {
     /// Those of the flows that a subscriber opened.
     #[inline]
     pub fn of(&self, subscriber: SubscriberId) -> u32 {
-        self.own.get(&subscriber).copied().unwrap_or(0)
+        self.own.of([subscriber.to_bits()])
     }
 
     /// Those of all flows from outside.
@@ -29,7 +27,7 @@ impl Formers {
     #[cold]
     pub(super) fn count<L: Layout>(&mut self, former: &Flow<L>, step: i32) {
         match former.opener() {
-            Side::Inside => _ = add(&mut self.own, former.subscriber(), step),
+            Side::Inside => _ = self.own.add([former.subscriber().to_bits()], step),
             Side::Outside => self.inbound = self.inbound.strict_add_signed(step as isize),
         }
     }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use super::Occupancy;
-use super::footprint::add;
 use crate::{Flow, Forward, Layout};
 
 #[derive(Default)]
@@ -36,7 +35,11 @@ impl Forwarded {
             false => self.holders.remove(&port),
         };
         if !record.holds_port() {
-            add(&mut self.lone_ports, record.external(), step);
+            let protocols = self.lone_ports.entry(record.external()).or_default();
+            *protocols = protocols.strict_add_signed(step);
+            if *protocols == 0 {
+                self.lone_ports.remove(&record.external());
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use super::ports::Holding;
 use crate::{Flow, Layout, SubscriberId};
 
 /// Some flows that neither rest nor sleep.
-#[derive(Clone, Copy, Default, FromZeros)]
+#[derive(Clone, Copy, Default, PartialEq, FromZeros)]
 pub(crate) struct FlowCounts {
     pub live: u32,
     /// TCP connections that wait for their timeout.

@@ -1,12 +1,10 @@
 //! The flows that were opened from outside, counted by the address that opened them.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use ipnet::Ipv6Net;
 use keel_packet::Endpoint;
 
-use super::footprint::add;
+use super::counts::Counts;
 use crate::{Flow, Layout, SubscriberId};
 
 /// Anybody can get an IPv6 prefix of this length, so all its addresses count as one.
@@ -14,30 +12,30 @@ const SITE_LENGTH: u8 = 48;
 
 #[derive(Default)]
 pub(crate) struct Visitors {
-    by_remote: BTreeMap<IpAddr, u32>,
-    by_remote_and_subscriber: BTreeMap<(IpAddr, SubscriberId), u32>,
+    by_remote: Counts,
+    by_remote_and_subscriber: Counts<2>,
 }
 
 impl Visitors {
     pub fn flows_of(&self, remote: IpAddr) -> usize {
-        self.by_remote.get(&visitor_at(remote)).map_or(0, |&flows| flows as usize)
+        self.by_remote.of([visitor_at(remote)]) as usize
     }
 
     pub fn has_reached(&self, remote: IpAddr, subscriber: SubscriberId) -> bool {
-        self.by_remote_and_subscriber.contains_key(&(visitor_at(remote), subscriber))
+        self.by_remote_and_subscriber.of([visitor_at(remote), subscriber.to_bits()]) > 0
     }
 
     /// Counts a flow in, with a `step` of 1, or out, with -1.
     pub(super) fn count<L: Layout>(&mut self, flow: &Flow<L>, step: i32) {
         let remote = visitor_at(flow.remote().address());
-        add(&mut self.by_remote, remote, step);
-        add(&mut self.by_remote_and_subscriber, (remote, flow.subscriber()), step);
+        self.by_remote.add([remote], step);
+        self.by_remote_and_subscriber.add([remote, flow.subscriber().to_bits()], step);
     }
 }
 
-fn visitor_at(remote: IpAddr) -> IpAddr {
+fn visitor_at(remote: IpAddr) -> u64 {
     match remote {
-        IpAddr::V4(_) => remote,
-        IpAddr::V6(address) => Ipv6Net::new_assert(address, SITE_LENGTH).network().into(),
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => 1 << SITE_LENGTH | (address.to_bits() >> (128 - SITE_LENGTH)) as u64,
     }
 }
