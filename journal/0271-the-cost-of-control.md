@@ -23,7 +23,21 @@ Nearly all of it is waking up. An idle member of etcd was switched in 3,500 time
 | `etcd.heartbeat_ms` is 10, and was 5 | That alone would add 25 to 50 ms to a takeover that needs an election. So **a node that finds the leader's server failed calls the election**, with the message by which a leader hands over. The takeover then does not depend on etcd's timeout: a lab test has one of a second |
 | A timer slack of a tenth of the heartbeat | A write took as long as before |
 | Attendants rest for 200 ms after a try that reached all, and a node checks its own member every 200 ms | A cut must now last up to 0.75 s, and not 0.5, to be relayed when it is mended |
-| BFD sessions send together, where the jitter's range allows | 130 fewer wake-ups a second |
+| BFD sessions send together, where the jitter's range allows | 80 to 130 fewer wake-ups a second |
+
+## Measured
+Two idle labs, one of each build, ran at the same time on the same four crowded CPUs, so only the ratios count. Both are of the `quick` profile, and the figures are the kernel's for each thread over 5 s.
+
+| Share of a CPU | 4 nodes on memif, before | After | 12 nodes on VXLAN, before | After |
+|---|---|---|---|---|
+| A member of etcd | 10.5% | 4.7% | 11.4% | 6.3% |
+| Its attendant | 3.3% | 1.1% | 1.3% | 0.3% |
+| The control thread | 8.8% | 8.5% | 11.7% | 10.7% |
+| The worker | 2.5% | 2.5% | 4.1% | 3.0% |
+| What a node sends, from 20 s after the start ([0273](0273-a-congested-network.md)) | | | 37 Mbit/s | 13 Mbit/s |
+
+**The aim was missed.** etcd with its attendant costs 42% of what it did, but the control thread is nearly as it was, so all that is not the worker comes to 68%. Nothing was measured under load.
+What is left is the control thread's wake-ups, and with many peers the kernel's work for each heartbeat.
 
 ## Not chosen
 | | |
