@@ -37,5 +37,19 @@ A subscriber's entry now counts its sleepers, in place of its cached hash, so th
 
 In the last run all refusals were `table_full`. That table had no room for a second of flows, and a sleeper's port rests from a second after its timeout.
 
+## What sleep still costs
+Ns a packet for the whole engine, [in one thread](0251-a-flows-life-in-bursts.md#how-it-was-measured), against the same build with no fault (about 190).
+
+| | At first | Now |
+|---|---|---|
+| While flows sleep, in a table that was 78% full | 25 | 15 |
+| The same, in one that was 87% full | 70 | 39 |
+| In the hours after that, until the longest timeout is over: 78% full; 87% | 4; 8 | 1; 1 |
+
+The last row is of expiry alone. A fault *mattered* for the longest timeout, so every expiry worked out its record's vitality, and in a full table was looked at twice. It now first asks whether the record's own timeout is over.
+The rest came from copying a record to ask for its timeout, from prefetching for a rest where a sleeper was removed, and from a count for each part, which was a cache miss.
+
 ## Left
+A flow that a known fault has credited holds its record against a new flow, though it has most likely ended. On 48 overcommitted machines that refused 47 million flows. It cannot give way as a sleeper does, since the promise is that its far end gets in.
+
 Sleepers that share a port are still counted in a B-tree on every copy (`occupancy/sleeping.rs`), outside the budget.

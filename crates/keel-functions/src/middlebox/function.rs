@@ -75,7 +75,7 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
     }
 
     fn idle_timeout(&self, record: &Flow<L>) -> Option<Timeout> {
-        record.awaiting_packets().map(|flow| self.plan.idle_timeout(&flow))
+        record.if_awaiting_packets(|flow| self.plan.idle_timeout(flow))
     }
 
     fn longest_idle_timeout(&self) -> Option<Timeout> {
@@ -86,7 +86,7 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
         if record.is_resting() {
             return Some(self.plan.port_rest());
         }
-        let is_closed = record.is_flow() && record.awaiting_packets().is_none();
+        let is_closed = record.is_flow() && record.if_awaiting_packets(|_| ()).is_none();
         is_closed.then(|| Duration::from_millis(self.plan.idle_timeout(record).millis().into()))
     }
 
@@ -130,7 +130,7 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
 
     #[inline]
     fn outlives_expiry(&self, record: &Flow<L>) -> bool {
-        record.holds_port() && !record.is_resting()
+        record.holds_port() & !record.is_resting() & !record.is_asleep()
     }
 
     fn expire(&mut self, state: &mut State<'_, L>, slot: Slot) {

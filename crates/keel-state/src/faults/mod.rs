@@ -300,8 +300,13 @@ impl Faults {
     /// Whether any record may outlive its deadline.
     #[inline]
     pub fn matter(&self, now: ShardTime) -> bool {
-        self.troubled_at.is_some()
-            || self.service != Service::Whole
+        self.troubled_at.is_some() || self.may_move_deadlines(now)
+    }
+
+    /// If not, the faults that have ended can only [let records sleep](Self::sleep_left_ms).
+    #[inline]
+    pub fn may_move_deadlines(&self, now: ShardTime) -> bool {
+        self.service != Service::Whole
             || self.gap_ms(now) > GRACE_MS
             || self.breaks.is_some()
             || !self.cuts.is_empty()

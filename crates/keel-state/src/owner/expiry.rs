@@ -25,7 +25,7 @@ const FIRST_TO_GO_MS: i32 = 1500;
 const MANY_SLEEPERS: usize = 1024;
 const LINGER_MS: usize = 30_000;
 /// All that so many expiries touch is fetched together.
-const EXPIRED_AT_ONCE: usize = 36;
+const EXPIRED_AT_ONCE: usize = 32;
 /// How many records the walk passes in one turn.
 const WALKED_AT_ONCE: usize = 128;
 
@@ -141,17 +141,23 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         function: &mut F,
     ) -> bool {
         let (now, faults) = (self.writer.time, &self.writer.faults);
-        let Some(&record) = self.store.get(slot) else { return false };
-        let Some(timeout) = function.idle_timeout(&record) else { return false };
+        let Some(record) = self.store.get(slot) else { return false };
+        let Some(timeout) = function.idle_timeout(record) else { return false };
+        let left_ms = faults.sleep_left_ms(now, timeout.millis() + self.linger_ms(slot));
+        // A fault matters for the longest timeout, which is hours after it has ceased to for most records.
+        if left_ms == 0 && !faults.may_move_deadlines(now) {
+            return false;
+        }
+        let record = *record;
         let (vitality, overdue_ms) =
             (faults.vitality(now, function, &record, slot), now.age_of(record.deadline()));
         // Most faults are soon over, so the first looks come sooner.
         let recheck_ms = overdue_ms.clamp(SHORTEST_RECHECK_MS, LONGEST_RECHECK_MS);
         let wait_ms = match vitality {
-            Vitality::Overdue => match faults.sleep_left_ms(now, timeout.millis() + self.linger_ms(slot)) {
-                left_ms @ 1.. if self.may_linger(&record, function) => left_ms.min(LONGEST_RECHECK_MS),
-                _ => return false,
-            },
+            Vitality::Overdue if left_ms > 0 && self.may_linger(&record, function) => {
+                left_ms.min(LONGEST_RECHECK_MS)
+            }
+            Vitality::Overdue => return false,
             // Until it is past its grace, the fast path may give it an earlier deadline, and would leave its alarm alone.
             Vitality::Live if !now.is_past(record.deadline()) => GRACE_MS,
             Vitality::Live => {
@@ -169,10 +175,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                     self.store.rearm(slot, horizon.plus_millis(1));
                     return true;
                 }
-                let (left_ms, is_unpaid) = (
-                    faults.sleep_left_ms(now, timeout.millis() + self.linger_ms(slot)),
-                    faults.paid_deadline(function, &record, slot) != record.deadline(),
-                );
+                let is_unpaid = faults.paid_deadline(function, &record, slot) != record.deadline();
                 let deadline = faults::aged(record.deadline(), vitality == Vitality::Owed || is_unpaid, now);
                 let is_new = record.sleeps_under().is_none();
                 if (is_new || deadline != record.deadline()) && !self.put_to_sleep(slot, deadline, function) {
@@ -194,8 +197,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// For how long after the end of its sleep the record in `slot` may stay. No packet wakes it then, and it gives way as any sleeper does.
     fn linger_ms(&self, slot: Slot) -> u32 {
-        let is_crowd = self.store.sleepers() > MANY_SLEEPERS;
-        (usize::from(is_crowd) * LINGER_MS * slot.index() / self.store.capacity()) as u32
+        if self.store.sleepers() > MANY_SLEEPERS {
+            (LINGER_MS * slot.index() / self.store.capacity()) as u32
+        } else {
+            0
+        }
     }
 
     /// None does that is in the way, or has been ended on purpose.

@@ -1,12 +1,12 @@
 //! The records that [sleep](Record::sleeps_under), so that a new flow finds the one whose room it needs (rule 9).
 //!
 //! After a failover every flow that times out falls asleep, and hardly any is ever looked for. So a copy only notes in which *part* of
-//! the keys each lies. A part is put in order when a transaction first asks for it, and is kept so while it has any sleeper.
+//! the keys each lies. A part is put in order when a transaction first asks for it, and is kept so while the store has any sleeper.
 
 use std::cell::OnceCell;
 use std::ops::RangeInclusive;
 
-use keel_memory::Flat;
+use keel_memory::{Fetches, Flat};
 
 use crate::{Record, Slot};
 
@@ -18,16 +18,11 @@ const LISTED_AHEAD: usize = 8;
 pub(super) struct Sleepers {
     /// For each slot: one more than the number of its record's part, or zero if that does not sleep.
     marks: Flat<u8>,
-    /// Empty until the first falls asleep.
-    parts: Vec<Part>,
+    /// A bit for each part that may have any.
+    used: [u64; PARTS.div_ceil(64)],
+    /// Each part's, by key and then by slot.
+    in_order: OnceCell<Vec<OnceCell<Vec<Slot>>>>,
     len: usize,
-}
-
-#[derive(Clone, Default)]
-struct Part {
-    len: usize,
-    /// By key, and then by slot.
-    in_order: OnceCell<Vec<Slot>>,
 }
 
 fn part_of(key: u128) -> usize {
@@ -39,7 +34,12 @@ impl Sleepers {
     pub const BYTES_PER_SLOT: usize = size_of::<u8>() + size_of::<Slot>();
 
     pub fn new(capacity: usize) -> Self {
-        Self { marks: Flat::with_reserve(0, capacity), parts: Vec::new(), len: 0 }
+        Self {
+            marks: Flat::with_reserve(0, capacity),
+            used: Default::default(),
+            in_order: OnceCell::new(),
+            len: 0,
+        }
     }
 
     /// The `new` record has replaced the `old` one among the `records`.
@@ -51,35 +51,43 @@ impl Sleepers {
         }
     }
 
+    /// Adds what it would touch if the record in `slot` fell asleep, woke or ended.
+    #[inline(always)]
+    pub fn fetch(&self, slot: Slot, fetches: &mut Fetches) {
+        if self.len > 0 {
+            fetches.add(&self.marks, slot.index());
+        }
+    }
+
     #[inline(never)]
     pub fn replace<R: Record>(&mut self, records: &[R], slot: Slot, key: Option<u128>) {
         let mark = key.map_or(0, |key| part_of(key) as u8 + 1);
         if let Some(old) = std::mem::replace(&mut self.marks[slot.index()], mark).checked_sub(1) {
-            let part = &mut self.parts[usize::from(old)];
-            (part.len, self.len) = (part.len - 1, self.len - 1);
-            match part.in_order.get_mut() {
-                Some(_) if part.len == 0 => *part = Part::default(),
-                Some(slots) => _ = slots.iter().position(|&it| it == slot).map(|at| slots.remove(at)),
-                None => {}
+            self.len -= 1;
+            if self.len == 0 {
+                (self.used, self.in_order) = Default::default();
+            } else if let Some(slots) = self.order_of(old.into()) {
+                _ = slots.iter().position(|&it| it == slot).map(|at| slots.remove(at));
             }
         }
         if let Some(key) = key {
-            self.parts.resize_with(PARTS, Part::default);
-            let part = &mut self.parts[part_of(key)];
-            (part.len, self.len) = (part.len + 1, self.len + 1);
-            if let Some(slots) = part.in_order.get_mut() {
+            self.len += 1;
+            self.used[part_of(key) / 64] |= 1 << (part_of(key) % 64);
+            if let Some(slots) = self.order_of(part_of(key)) {
                 let is_before = |&it: &Slot| (records[it.index()].sleeps_under(), it) < (Some(key), slot);
                 slots.insert(slots.partition_point(is_before), slot);
             }
         }
     }
 
+    fn order_of(&mut self, part: usize) -> Option<&mut Vec<Slot>> {
+        self.in_order.get_mut()?[part].get_mut()
+    }
+
     /// For a store whose records have changed ahead of what it has [observed](Self::observe), since the order goes by those.
     #[inline]
     pub fn forget_order(&mut self) {
-        if self.len > 0 {
-            self.parts.iter_mut().for_each(|part| _ = part.in_order.take());
-        }
+        self.in_order.take();
     }
 
     #[inline(always)]
@@ -93,9 +101,11 @@ impl Sleepers {
         keys: RangeInclusive<u128>,
     ) -> impl Iterator<Item = (u128, Slot)> {
         let (first, last) = keys.into_inner();
-        let parts = self.parts.iter().enumerate().take(part_of(last) + 1).skip(part_of(first));
-        let slots = parts.filter(|(_, part)| part.len > 0).flat_map(move |(number, part)| {
-            let slots = part.in_order.get_or_init(|| self.list(records, number));
+        let parts =
+            (part_of(first)..=part_of(last)).filter(|part| self.used[part / 64] >> (part % 64) & 1 != 0);
+        let slots = parts.flat_map(move |part| {
+            let in_order = self.in_order.get_or_init(|| vec![OnceCell::new(); PARTS]);
+            let slots = in_order[part].get_or_init(|| self.list(records, part));
             &slots[slots.partition_point(|it| records[it.index()].sleeps_under() < Some(first))..]
         });
         let keyed = slots.filter_map(|&slot| Some((records[slot.index()].sleeps_under()?, slot)));
