@@ -42,3 +42,5 @@ It is off by default because it ends flows on an outsider's word.
 | End half of the doubtful flows once the flood is over | Chosen. It runs beside the packets, like `keel flows kill`. A real caller who is hit finds room to return |
 
 What is left: a failover in the five quiet seconds loses the knowledge that there was a flood.
+
+At first a TCP connection counted as answered once the server had sent its SYN-ACK. With the server's repeats it then outranked a real exchange over UDP, which was ended whenever under half of the flood was UDP. The lab's `callers_return_to_an_open_port_soon_after_a_flood_and_a_kill`, whose flood is half of each, caught that now and then.

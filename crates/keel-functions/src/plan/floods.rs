@@ -61,7 +61,9 @@ impl Plan {
             Protocol::Tcp => !flow.tcp.has_opened() && !flow.has_former(),
             _ => silent_for >= silence,
         };
-        may_be_stray.then(|| Credence(!flow.is_unattended(), flow.packets(), silent_for))
+        // A server answers a forged SYN just as readily, and more than once.
+        let is_answered = flow.protocol() != Protocol::Tcp && !flow.is_unattended();
+        may_be_stray.then(|| Credence(is_answered, flow.packets(), silent_for))
     }
 
     /// Since the last packet that prolonged a flow.
