@@ -18,6 +18,8 @@ const DECLINED: u32 = 2;
 const KINDLESS: u32 = 3;
 /// It is plain, and finds its record by the second index.
 const REPLY: u32 = 4;
+/// This flow's second key is another until its second packet, as when a record is opened again with a new port.
+const REKEYED: u32 = 1000;
 /// What each packet adds to its flow's weight, so that the lower half of that carries within a run.
 const WEIGHT: u32 = 30_001;
 const MOST_PACKETS: usize = 1000;
@@ -37,12 +39,12 @@ impl Record for Count {
     const INDEXES: usize = 2;
     const USUAL_CHANGES: [&'static [usize]; KINDS] = [&[4, 8]; KINDS];
 
-    fn key(&self, _: usize) -> Key {
-        Key(self.flow.into())
+    fn key(&self, index: usize) -> Key {
+        Key((self.flow + u32::from((index, self.flow, self.packets) == (1, REKEYED, 1))).into())
     }
 
     fn is_alike(&self, other: &Self) -> bool {
-        self.flow == other.flow
+        (self.flow, self.key(1)) == (other.flow, other.key(1))
     }
 
     fn deadline(&self) -> ShardTime {
@@ -82,10 +84,13 @@ impl NetworkFunction for Counting {
     fn process(
         &mut self,
         state: &mut Transaction<'_, Count, ()>,
-        &[flow, ..]: &Packet,
+        &[flow, what, _]: &Packet,
         found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, Refused> {
+        if (flow, what, found) == (REKEYED, REPLY, None) {
+            return Err(Refused::Full);
+        }
         let packets = found.map_or(0, |slot| state.get(slot).packets) + 1;
         let deadline = state.now().after(Duration::from_secs(60));
         state
@@ -167,6 +172,17 @@ fn flows_change_places_so_that_each_kind_has_one_turn() {
         let left =
             send(&mut network(12), &[[3, PLAIN, 0], [0, PLAIN, 1], [9, PLAIN, 2], [6, PLAIN, 3]], in_buffers);
         assert_eq!(left, [[0, 2, 1], [6, 2, 3], [3, 2, 0], [9, 2, 2]]);
+    }
+}
+
+/// The two packets have different guesses, so nothing but their order of arrival says that they have to do with each other.
+#[test]
+fn a_reply_is_not_let_in_by_a_packet_that_came_after_it() {
+    for in_buffers in [0, 3] {
+        let mut network = network(0);
+        send(&mut network, &[[REKEYED, PLAIN, 0]], 0);
+        let burst = [[REKEYED, REPLY, 0], [REKEYED, DECLINED, 1], [REKEYED, REPLY, 2]];
+        assert_eq!(send(&mut network, &burst, in_buffers), [[REKEYED, 2, 1], [REKEYED, 3, 2]]);
     }
 }
 
