@@ -41,10 +41,14 @@ As many flows open either way (117,900 against 117,725), but 107,406 of them at 
 |---|---|---|
 | Each queue once, and then the oldest input first | 11.2 and 10.1 | 0.36 and 0.23 |
 | Equal time, and hand-offs are all shed from 4 ms | 1.3 and 14.3 | 0.05 and 0 |
-| **Equal time**, and that from 16 ms | 5.6 and 11.4 | 0 and 0 |
+| Equal time, and that from 16 ms | 5.6 and 11.4 | 0 and 0 |
+| **The same**, with the part that is shed counted in packets and not in reads | 6.6 and 11.4 | 0 and 0 |
 
 Oldest first was built first, and is the fairer in an overload. But a read of the peers brings 256 datagrams, and a round read at most 1,024 frames from the routers. Traces of real nodes showed rounds of 2 to 3 ms with just those 1,024, which is a third of what came.
 It also made every queue as short as the ring. With equal time, a passing deficit waits in the peers' queue, which holds several times as much.
+
+Equal time at first hid overloads. A ring overflowed during a long read of the peers and was empty by the end of the round, which is when the fill was taken. In a shortened `surge.toml` two nodes lost millions of frames and refused a few thousand flows.
+The fill is now the most that any read of the round found, and a read of the peers takes 128 datagrams.
 
 ## Limits
 A surge of flows that are silent for their first 800 ms still swings, and costs live flows 0.8% of their packets. No signal of delay can see such flows coming.
