@@ -30,7 +30,7 @@ So at 48 nodes, 64 small transactions take a member 180 ms, and five large ones 
 
 The counts include a revision for each survivor that lets its kept copies go. Those now wait 300 ms, so as not to come between the failovers.
 In those four runs the longest gap of 480 flows, each sending every 20 ms, was 388, 247, 234 and 193 ms. It had been 381 and 313, and 268, 354 and 215 with the outbox alone.
-In the first the map was whole after 190 ms, and the rest of the gap was not traced. So 300 ms is not shown for every run.
+Four later runs had 198, 388, 339 and 275. In the first of each four the map was whole after 190 and 138 ms, and the rest of the gap was not traced. So 300 ms is not shown for every run.
 
 With the real planner in simulated time, and an etcd that makes two transactions a millisecond (`lost_zone.rs`):
 
