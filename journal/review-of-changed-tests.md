@@ -313,3 +313,33 @@ Read, and not run, by a check that wrote none of them, up to `ff0b3557`. The tab
 | `kept_copies`, the I/O thread's test, and `a_retired_address_…` | One try, where they had several. A throttle slows the copy in place of long rounds, so **the first's workload is another** |
 | `takeover_time`, `two_releases`, `tcp_former`, `tcp_forger`, `disk_tests`, `calendars`, `clusters` | They gained assertions |
 | The plants that were aimed anew, of rule 9 and of parking | Each is the same mistake in the new code. None was run |
+
+## The changes since `7c65e6b0`
+
+Read, and not run, by a check that wrote none of them, up to `5dba0b83`. The tables describe the tests as they were read.
+
+| Weaker | Was the old one wrong? | What can now go unnoticed | Remedy |
+|---|---|---|---|
+| `overload`'s `refusing_ends_with_a_surge_…` | No | Its stall comes after 2.3 s, when the overload is over. It came after 2.1 s, within the trial. There any backlog now ends `is_trial`, so every new flow is refused while it drains, and the old timing would fail | Let a backlog that drains leave the trial alone, and go back to 2.1 s |
+| `overload`'s `refusing_ends_with_the_load_in_spite_of_stalls` | No | The rounds of a stall had to be `Bearable`. They may now be `Behind`, which caps subscribers, and the first ones are | Assert the load again, or state this as a cost |
+| `overload`'s `while_a_surge_lasts_…` | No | That refusing lasts until the trial at 2 s, and that the trial bears 10 ms of backlog | Look before and after each moment again |
+| `fast_path`'s `General` | Outdated, since flows now change places | It shares the NAT's `TURNS`, where it took packets as they came, and `protocol/kinds` has a table of its own. A table that let a segment pass its flow's FIN would pass both | Assert that all TCP kinds of a side have one turn, or compare each flow with packets that are sent singly |
+| The bench's judge of `expired`, with slices on separate machines | Yes. An outage of a shard counts for all its addresses | Losses in one shard that are under 50 ms apart for 0.5 s stop its probes for a timeout, though the shard serves. That takes about 20 a second, and no least number of probes is required | Require that most packets of that time were lost, or a least `hostile_sent` |
+| The audit's `may_have_woken` | Yes. An error of 1.08 ms was seen | It allows 5 ms, where it allowed 1, and nothing derives the 5. It only excuses a second opening during a fault, after a whole timeout of silence | 2 ms, or a derivation |
+
+| The required behaviour changed | The new test |
+|---|---|
+| A node that alone is slow stands aside | The simulator requires an eviction, and only of a slow node. The lab's old test slows two nodes of three. Its new one runs only with the default timers |
+| A router is followed as soon as BFD proves it | The forger gets trials, but never the live discriminator or the next hop. One that answers BFD now draws the output during a short dip, and a test pins that |
+| A sleeping tunnel does not give way; a full table takes an address's counters; `resend` fails for nodes that were forgotten together | Each asserts the opposite as exactly |
+| Every queue sheds the same part | The unit test no longer asks that fresh input be spared |
+| NetFlow's two new fields, and etcd's default heartbeat | The same checks, with other numbers |
+
+| As strict, or stricter | Why |
+|---|---|
+| `keel-worker/tests/floods`, and NAT64's full table | Four expected failures became tests, with the same bodies |
+| `histories`, `together`, and the simulator's bulk, mixed, plain and service judges, its spy and its rightful cuts | They lost excuses, or gained checks |
+| The models, the other lab tests, `claimants`, `bad_paths`, `storm`, `parking` and the other unit tests of `overload` | They gained cases, or follow new types. The test of `ahead.rs` went with its code |
+| The plants that were aimed anew | Each line that they name is in the code. None was run. `gate-keeps-stale-buffer` is now only a leak, and `fast-path-earlier-batch` reaches only copies, beside a new plant for frames |
+
+The same reading found no sequence that breaks rules 1, 10 or 21 or a flow's order in the burst, the gate, parking, the egress or the sending rings, and none that breaks rules 5 or 6 in the pooled failovers or the outbox. It did not cover the drivers for DPDK and AF_XDP.
