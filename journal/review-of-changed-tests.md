@@ -343,3 +343,6 @@ Read, and not run, by a check that wrote none of them, up to `5dba0b83`. The tab
 | The plants that were aimed anew | Each line that they name is in the code. None was run. `gate-keeps-stale-buffer` is now only a leak, and `fast-path-earlier-batch` reaches only copies, beside a new plant for frames |
 
 The same reading found no sequence that breaks rules 1, 10 or 21 or a flow's order in the burst, the gate, parking, the egress or the sending rings, and none that breaks rules 5 or 6 in the pooled failovers or the outbox. It did not cover the drivers for DPDK and AF_XDP.
+
+Three of those were then made strict again. The stall is back at 2.1 s, and a trial now outlasts a backlog that drains. Letting it outlast the first round of any backlog failed a test of surges, so that round must be a stall's. The NAT's turns have their assertion, and the audit allows 2 ms.
+The other two tests of overload, and the judge on separate machines, are as described.

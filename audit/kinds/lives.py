@@ -101,4 +101,4 @@ def may_have_woken(life: Life, time: float, timeout: float) -> bool:
     passed = max((it.time for it in packets if is_delivered(call, it) and it.arrivals[0][0] < time), default=life.first_sent)
     wakers = (it for it in packets if it.role == "caller" or call.callee.place != "outside")
     # An event's time is read before its packet's round, and cut to the millisecond.
-    return passed + timeout < time and any(time - HELD_S < it.time < time + 0.005 for it in wakers)
+    return passed + timeout < time and any(time - HELD_S < it.time < time + 0.002 for it in wakers)

@@ -36,4 +36,12 @@ mod tests {
     fn each_kind_is_found_under_its_number() {
         assert_eq!(ALL.map(|(kind, side)| number_of(kind, side)), std::array::from_fn(|number| number));
     }
+
+    #[test]
+    fn no_segment_can_pass_its_connections_handshake_or_close() {
+        for side in [Inside, Outside] {
+            let turns = [Opening, Segment, Closing].map(|kind| TURNS[number_of(kind, side)]);
+            assert_eq!(turns, [turns[1]; 3]);
+        }
+    }
 }
