@@ -271,3 +271,35 @@ Two independent tests ran on the real programs of that change, on VXLAN and on c
 **An operator's trial** found that `forget --folder` trusted a damaged copy of flows, that `resend` could succeed without a forgotten node's events, that errors quoted a changed identification, and that a blackout keeps owed blocks from a dead collector.
 
 The three checks that still failed have been [examined and mended](0282-credit-only-what-was-hit.md).
+
+## After the packet path was rebuilt
+
+An independent test ran on the real programs, on crowded CPUs, so it says nothing of speed. Its own recorder sent TCP, UDP and pings of NAT44, NAT64 and IPv6, in trains of mixed sizes, with some IP options, absent checksums and wrong ones.
+It compared the addresses, traffic class and every transport byte that arrived. After each episode it ran `keel verify`, and compared `keel flows` with its counts of packets and bytes: exactly, where the flow had lost nothing. The control was `dbe260c5`.
+
+| Commit | Runs | Episodes | Packets | Flows compared (exactly) | Covered |
+|---|---|---|---|---|---|
+| `f9514684` | 11 | 90 | 7.7 M | 617,000 (536,000) | VXLAN, memif and AF_XDP; `ecmp` and `direct`; one worker and two; up to 8,900 bytes; rings of 512; lost zones, flapping nodes, a router's new Ethernet address; two upgrades |
+| `7be7ccdd` | 4 | 40 | 4.2 M | 300,000 (245,000) | VXLAN and memif; both steerings; one worker and two; one upgrade |
+
+It found no wrong byte, checksum, mapping or count, and no duplicate. When all was well, a flow was reordered only where some of its packets cannot be parked, as in the control. Beside NAT64 that includes IPv4 packets from outside without "don't fragment", which the fourth guarantee does not list.
+
+On `f9514684`, `audit/run-kinds steered --seed 1471108510` and `rings` held, and so did `audit/run memif nat64 tight admission`, and `hairpins` and `sizes` on memif. `outlast` on memif failed in two of three runs, and the control in neither of two. The records show no broken promise:
+
+| Check | Count | What it was |
+|---|---|---|
+| An expired flow lets nothing in | 3 | `batches_wait_out_a_pause` notes no outage if its two signals take over 20 ms. The flows' shards had stalled for 4.5 s, and the packets came within what that gives back. The judge is not mended |
+| A subscriber within its quotas is served | 13 | The client was starved: its timers of 1.5 s fired after 3 s |
+
+**Floods**, from the manual. An address was named, given up, announced and withdrawn through kills and a pause, and no bystander's flow ended. After a flood at a forward, callers got in again. The page's configuration for BIRD did not parse, and has been corrected.
+
+**RADIUS**, on `7be7ccdd`. All 7,232 answered messages were on two disks, and `keel who` named no wrong account in 210 questions. The ending of flows has three faults, each shown at least twice with `radclient`, on four nodes. They were open when this was written.
+
+| After | What happens | Of 40 | Control |
+|---|---|---|---|
+| A node restarts, and the first customer's Stop is missing | The next customer's Start is answered, and the first one's flows stay open | 10 or 11 | 0 with no restart |
+| A node restarts | The first customer's repeated Stop ends the next one's flows, as the manual admits | 10 or 11 | 0 with no restart |
+| A session begins a second after the last one's latest message, and that one's Stop and its own Start are lost | Its Stop is answered, and ends no flow | 40 | 0 if it begins 4 s after |
+| The same timing with nothing lost, but a node restarts and the first Start is repeated | The same | 10 or 11 | 0 with no restart |
+
+**Not run:** DPDK, three copies, loads near a core's limit, the audit's own scenarios on `7be7ccdd`, and RADIUS with realms, Accounting-On or a collector.
