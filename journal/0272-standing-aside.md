@@ -35,3 +35,7 @@ On real processes, from the 10th to the 20th second of the fault, one run each:
 ## Not done
 The probes of paths, the ping test and the routers' echoes are still three estimators, and this is a fourth. They answer different questions from different evidence, each is held to some forty tests of timing, and a merger was not attempted.
 The thresholds here are by reasoning. A ring that overflows before its worker sheds loses packets that no counter of the worker's has, and they are not seen.
+
+## A slow node is a last backup too
+A slow node at first acted as a hung one for as long as it stood aside. With three nodes and three copies, three stalls then left two holders, and two crashes lost the flows (`two_crashes_after_a_stall_leave_the_third_copy`).
+A fresh seed of the simulator left a shard with two holders in the same way, while other nodes failed. It now acts so only while some entry lists it, and its peers are enough for all copies and two zones. Otherwise it is in contact, as one that flaps is.

@@ -11,3 +11,5 @@ A shard's holders tell a repeated or late Stop from a first one by the last two 
 The new owner ends all the flows of that address, which are B's. The reverse happens too, and as often: if A's Stop is missing and B's Start comes after the move, A's flows stay open, and their traffic reaches B. A node also forgets sessions when it has twice `subscribers.max` of them.
 
 The cause is state that decides a flow's end and is not in a record. The fix is to keep the sessions as records of the shard, so that every copy has them. Ending only the flows that have been silent since the Stop's own time would cover just the Stops that a BNG dates.
+
+The same record showed a third case, which needs no move. A Stop of an unknown session is taken for a late one unless it began over two seconds after the known one. With A's Stop and B's Start lost, and A's last message 1 s before B began, B's Stop ended no flow for 40 of 40 subscribers. With 4 s it ended them.

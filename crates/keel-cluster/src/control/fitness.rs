@@ -1,8 +1,8 @@
 //! Has a node *stand aside* when it is neither dead nor well: it keeps dropping its packets for want of time, or keeps losing touch.
 //!
 //! Its heartbeats still come, so its peers would keep it. Only the node can tell whose fault the loss is. It compares itself with
-//! them, so nobody stands aside unless most do better. A slow one then has itself replaced as it would for a hung worker. One that
-//! flaps hands its shards over as if it had no routers, since it is better than nothing as a backup.
+//! them, so nobody stands aside unless most do better. It then hands its shards over as if it had no routers, and stays in contact,
+//! since it is better than nothing as a backup. A slow one first has itself replaced as it would for a hung worker, if that exposes no shard.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -201,7 +201,17 @@ impl Control {
                 .filter(|_| !was_aside)
                 .inspect(|(why, _)| warn!("{}", why.warning(&self.members.name(self.me.node))));
         }
-        self.self_check.fitness() == Fitness::Aside(Unfit::Slow)
+        self.self_check.fitness() == Fitness::Aside(Unfit::Slow) && self.has_copies_to_replace(now)
+    }
+
+    /// Whether some entry lists this node, and its peers could hold that shard without leaving it exposed (rule 18).
+    fn has_copies_to_replace(&self, now: Time) -> bool {
+        let is_fit = |peer: &&Peer| self.is_heard(now, peer) && peer.view.ready;
+        let others = Vec::from_iter(self.detector.peers().filter(is_fit).map(|peer| peer.member.node));
+        others.len() >= self.settings.copies
+            && (self.members.share_zone(self.me.node, others[0])
+                || others.iter().any(|&node| !self.members.share_zone(node, others[0])))
+            && self.map.iter().any(|(_, entry)| entry.is_some_and(|entry| entry.lists(self.me)))
     }
 
     fn stands_aside(&mut self, now: Time, working: bool) -> bool {
