@@ -95,4 +95,4 @@ Neither is near passing. A packet took 13.6 ms, and the slowest 1% over 172.
 Six zones were then lost and restarted in turn, at a quarter of the load (`scripts/scale-workload zones`, `--scale 0.25`), with no breach and no unjudged flow. The longest loss for each zone was 380, 457, 407, 3,737, 333 and 597 ms, of which the failure timeout is 150. There were 85 failovers with no fault.
 
 ## No table for `c1a1a9ad`
-On a third set of 48 machines the cluster did not settle in seven minutes, so the load never began. Shards were still moving at the end, and nodes warned that two machines' datagrams took 60 to 90 ms and were being lost. Whether those machines or the code kept it from settling was not found.
+On a third set of 48 machines the cluster did not settle in seven minutes, so the load never began. Shards were still moving at the end, and nodes kept warning that the datagrams of about seven machines were late or lost. Whether those machines or the code kept it from settling was not found.
