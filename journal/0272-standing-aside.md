@@ -39,3 +39,4 @@ The thresholds here are by reasoning. A ring that overflows before its worker sh
 ## A slow node is a last backup too
 A slow node at first acted as a hung one for as long as it stood aside. With three nodes and three copies, three stalls then left two holders, and two crashes lost the flows (`two_crashes_after_a_stall_leave_the_third_copy`).
 A fresh seed of the simulator left a shard with two holders in the same way, while other nodes failed. It now acts so only while some entry lists it, and its peers are enough for all copies and two zones. Otherwise it is in contact, as one that flaps is.
+That alone failed seed 282: a node that was called on as the last backup still counted a peer that had just crashed, and withdrew again. So it does so only once, as it stands aside.

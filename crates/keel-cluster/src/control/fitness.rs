@@ -52,6 +52,8 @@ pub(super) struct SelfCheck {
     returned_at: Option<Time>,
     /// Whether it is out, and since when the others have seemed to need it all the same.
     is_aside: bool,
+    /// Whether it has acted as a hung node ever since it stood aside.
+    is_being_replaced: bool,
     needed_since: Option<Time>,
 }
 
@@ -201,7 +203,11 @@ impl Control {
                 .filter(|_| !was_aside)
                 .inspect(|(why, _)| warn!("{}", why.warning(&self.members.name(self.me.node))));
         }
-        self.self_check.fitness() == Fitness::Aside(Unfit::Slow) && self.has_copies_to_replace(now)
+        // An entry that lists it again after that had nobody else, which its writer may know before this node does.
+        self.self_check.is_being_replaced = (self.self_check.is_being_replaced || !was_aside)
+            && self.self_check.fitness() == Fitness::Aside(Unfit::Slow)
+            && self.has_copies_to_replace(now);
+        self.self_check.is_being_replaced
     }
 
     /// Whether some entry lists this node, and its peers could hold that shard without leaving it exposed (rule 18).
