@@ -43,7 +43,7 @@ pub(super) struct Timers {
 struct Sweep {
     next_span: usize,
     /// When it was last asked to go on.
-    asked_at: ShardTime,
+    asked_at: Option<ShardTime>,
     /// How far it is behind its pace. To keep to whole numbers, one span counts as many units as a lap has milliseconds.
     owed: usize,
 }
@@ -138,13 +138,14 @@ impl Timers {
     /// Moves the sweep on, at a pace of one lap in `lap_ms`. Turns off the alarms on its way that are due at `now` and lists their
     /// slots, until `due` holds about `most`. Returns whether it is still behind.
     pub fn sweep(&mut self, now: ShardTime, lap_ms: usize, most: usize, due: &mut Vec<Slot>) -> bool {
-        let spans = self.levels[SPAN_LEVEL].len();
-        // If time has gone back or has wrapped, this asks for a whole lap, which does no harm.
-        let elapsed = now.0.wrapping_sub(self.sweep.asked_at.0) as usize;
+        // It keeps ahead by as much as it may wait.
+        let (spans, lap_ms) = (self.levels[SPAN_LEVEL].len(), lap_ms - SWEEP_STEP_MS);
+        // At first, or if time has gone back or has wrapped, this asks for a whole lap, which does no harm.
+        let elapsed = self.sweep.asked_at.map_or(lap_ms, |at| now.0.wrapping_sub(at.0) as usize);
         if elapsed < SWEEP_STEP_MS && self.sweep.owed < lap_ms {
             return false;
         }
-        self.sweep.asked_at = now;
+        self.sweep.asked_at = Some(now);
         self.sweep.owed = (self.sweep.owed + elapsed.min(lap_ms) * spans).min(lap_ms * spans);
         self.prefetch_spans((self.sweep.owed / lap_ms).min(SPANS_AHEAD), now);
         while self.sweep.owed >= lap_ms && self.ring_span(self.sweep.next_span, now, most, due) {
