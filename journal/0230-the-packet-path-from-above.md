@@ -65,6 +65,27 @@ The two took turns, each with its own lab, and each bisected for its knee in fou
 **Every pace that was tried for the new build lay past its knee, so none of its rates counts.** The ranges had been chosen in the hope of more. As an estimate, small packets gained about half, and new flows and real frames a fifth to a third.
 With `direct` and real frames the generator was the limit, with six readers. Just past the knee, both builds refuse far more than they must, so that less is delivered.
 
+## The final figures
+`c1a1a9ad` has the bundles too, and a later control of overload. It took turns with `dbe260c5` three times, as above but with `--scale 0.333 --no-io-threads`, so these paces are 1.5 times those. Each turn had two runs of each workload, and each pace followed from the last run's result.
+A cell has the pace, what a core delivered and the share refused, in the order of the runs. A star marks a loss of 0.1% or more. The best run that counts is bold. No run had a breach.
+
+**The first turn of `dbe260c5` is void, and is in brackets:** the guest waited 555 s for its host, against under 10 s in every other turn. So `dbe260c5` had four sound runs of each workload against six, from paces that were too low.
+
+| | `dbe260c5` | `c1a1a9ad` | Ratio | Aim |
+|---|---|---|---|---|
+| `harborline.toml`, `direct`, M packets/s | (4.5: 1.03, 41%* · 4.02: 1.18, 10%*) · 3.59: 1.22, 0 · 3.8: 1.29, 0 · 4.02: 1.40, 0 · **4.25: 1.46, 0** | **6.3: 2.33, 0.4%** · 7.06: 2.52, 9% · 6.67: 2.48, 2% · 6.3: 2.31, 6% · 5.95: 2.19, 3% · 5.62: 2.08, 0 | **At most** 1.60 | 1.6 |
+| The same, `ecmp` | (3.6: 0.56, 77%* · 3.21: 1.10, 0) · 3.4: 1.16, 0 · 3.6: 1.23, 0 · 3.81: 1.10, 33%* · **3.7: 1.27, 0** | 5: 1.86, 0.98% · 5.6: 2.08, 3% · 5.29: 2.00, 0.5% · **5.44: 2.07, 0** · 5.6: 2.12, 2%* · 5.46: 2.02, 6%* | 1.63 | 1.6 |
+| `new-flows.toml`, M flows/s | (3.2: 0.30, 53% · 2.86: 0.34, 15%) · 2.55: 0.35, 0 · 2.7: 0.38, 0 · **2.86: 0.39, 0** · 3.03: 0.42, 2% | 3.8: 0.52, 22% · 3.39: 0.52, 11% · **3.03: 0.47, 0.7%** · 3.21: 0.50, 3% · 3.12: 0.49, 4% · 3.03: 0.47, 3% | 1.22 | 1.6 |
+| `broadband.toml`, `ecmp`, Gbit/s | (3.3: 5.1, 51%* · 2.95: 6.6, 0) · 3.12: 6.8, 0 · 3.3: 7.5, 0 · **3.49: 7.9, 0** · 3.69: 8.2, 1.4% | 3.7: 9.1, 0 · 4.14: 9.1, 25% · 3.91: 9.5, 0 · 4.02: 9.8, 0.1% · **4.14: 10.2, 0** · 4.26: 10.4, 2% | 1.29 | 1.7 |
+| `harborline.toml` on VXLAN, M packets/s | (2.6: 0.69, 43%* · 2.32: 0.69, 36%*) · 2.07: 0.71, 0 · 2.19: 0.74, 0 · **2.32: 0.80, 0.5%** · 2.46: 0.81, 24% | 2.8: 1.05, 0.5% · 3.14: 1.07, 21% · 2.97: 1.09, 0 · **3.06: 1.16, 0.5%** · 3.15: 1.11, 15%* · 3.07: 0.96, 31% | 1.45 | 1 |
+| p50 at 0.75 M packets/s a worker, µs | **140** | **53** | 0.38 | 0.45 |
+
+- With `direct`, no sound run of `dbe260c5` failed, so its knee may be higher. The new build failed at its best pace once, and at a lower one. **So 1.6 is not shown there**, and the runs support about 1.45 to 1.6.
+- A factor of 1.1 in each rate is the control threads and etcd: three nodes took 3.3 cores, and had taken 3.6 to 3.7.
+- So a worker opens only 6% more flows than it did, though their own stages became cheaper. Why was not found. The new build refuses a few percent over a wide range of paces, which points at the control of overload, or at stalls, and not at the cost of a flow.
+- On VXLAN `make count` rose by 9% at `f9514684`, as stalls and mispredictions were traded for instructions. In three alternating runs there, the workers' time outside the kernel was 0.83 to 0.87 of their time in it, against 1.00 to 1.07.
+- IPv6, NAT64 and DPDK were run once each, on a crowded machine, and all three runs were void.
+
 ## What is left
 With `direct`, looking up is 20 ns, over a third of it waiting for memory, and a frame's arrival and its ring's counters wait 5 ns for other cores. With `ecmp`, the cipher takes 36 ns where `direct` takes 17, and opening a datagram mostly waits for lines that another core wrote.
 To join steering and classifying in one loop would save about 30 instructions of 750. It was not built.
