@@ -31,7 +31,7 @@ and its ring calls are all `unsafe` anyway. `xsk-rs` needs clang. The rings and 
 
 ## Numbers
 `keel-lab wire-cost --seconds 2`, once, on a busy machine, with one worker on each of three nodes. See
-[docs/wires.md](../docs/wires.md) for the method and for better figures.
+[docs/start/io-drivers.md](../docs/start/io-drivers.md) for the method and for better figures.
 
 | | Keel | Bare forwarder | Linux NAT |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 ## Problem
 `direct` existed only in the bench, whose generator plays the routers. Real routers need a route for each shard in both directions,
-which follows the map, never leads to a dead node, and cannot hold up a node. [`docs/steering.md`](../docs/steering.md) has the result.
+which follows the map, never leads to a dead node, and cannot hold up a node. [`docs/start/steering.md`](../docs/start/steering.md) has the result.
 
 ## Decisions
 Only the chosen option of each was built. The others were set aside by argument.

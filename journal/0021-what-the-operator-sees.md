@@ -20,7 +20,7 @@ None of the alternatives was built or measured.
 
 ## Later: 48 nodes
 
-One lossy node among 48 gave 46 warnings, and `keel events` showed 20 suspicions in place of two failovers. [docs/monitoring.md](../docs/monitoring.md#a-large-cluster) has the rules that replaced that.
+One lossy node among 48 gave 46 warnings, and `keel events` showed 20 suspicions in place of two failovers. [docs/operate/monitoring.md](../docs/operate/monitoring.md#a-large-cluster) has the rules that replaced that.
 
 **The command folds, and the nodes report as before.** Only the command has every node's account, and so only it can tell a bad node from a bad network.
 

@@ -5,7 +5,7 @@ A node judged its peers by heartbeats alone, which are small and have a port of 
 only the datagrams for one worker's port, and then only those over 1,000 bytes. A quarter of the flows stopped, for good,
 and `keel status` showed a healthy cluster. A node that came back behind such a firewall was even given copies.
 
-[docs/network.md](../docs/network.md) says what Keel does now. This is how it came to that. How a node is given up has changed since: see
+[docs/operate/network.md](../docs/operate/network.md) says what Keel does now. This is how it came to that. How a node is given up has changed since: see
 [0033](0033-a-ping-test-before-an-eviction.md).
 
 ## Who can tell that a path is bad?

@@ -17,7 +17,7 @@ The bench found lost flows only by probing them after the load: three unanswered
 | 3. Excuse probes by the subject's own counters of drops | Simple | They can lie as a listing can, and the peer has none |
 | 4. **A listing, and probes that count only while no others are dropped** | Either can convict | Two witnesses to reconcile |
 
-Only 1 (earlier) and 4 were built. [docs/bench.md](../docs/bench.md#how-lost-flows-are-found) describes it. These choices within it were not obvious:
+Only 1 (earlier) and 4 were built. [docs/dev/bench.md](../docs/dev/bench.md#how-lost-flows-are-found) describes it. These choices within it were not obvious:
 
 - **The probes run beside the first listing, not after it.** After it, they would have begun later than they used to, and a lying listing would have hidden more. The price is
   that this listing's counters may or may not include the probes. So the second listing, which the old judge took too, is kept for the exact comparison.

@@ -56,7 +56,7 @@ comes back with the same ends gets a new port, and its old record is given other
 ## Wrong guesses
 - We expected the reserve within the outside's share to keep other subscribers reachable whatever happened. The first test of it failed: 192
   subscribers opened flows after the flood, the share shrank by more than its reserve, and nothing more came in. We left that, since the
-  subscribers' own flows come first, and [the documents](../docs/limits.md) say so.
+  subscribers' own flows come first, and [the documents](../docs/features/limits.md) say so.
 - We took 8,192 records to be enough for hundreds of greedy subscribers. A larger reserve also gives each of them more, and it was 66.
 - We thought that it did not matter which of a subscriber's addresses a copy took for the present one while all its ports rested. A random test
   showed `keel explain` naming one address and the packet then getting another. The choice now follows from the records alone.

@@ -56,7 +56,7 @@ or its block. After each round it audits every copy of the table, and at the end
 | 1 in 25 | 100 to 600 | 12, of six days each | Flows, owners and backups that outlive a wrap of the shard's time |
 
 A refusal for want of room is right only if the limit was reached. For the table's reserve and the inbound share, `keel-sim/src/limits.rs`
-works that out from the owner's records at the moment of the refusal, by the rules of [docs/limits.md](../docs/limits.md). For a while the judges
+works that out from the owner's records at the moment of the refusal, by the rules of [docs/features/limits.md](../docs/features/limits.md). For a while the judges
 took the NAT's word for it, and `limits-*` in `variants/broken/` are three bugs that they then let through.
 
 Bulk traffic has no more faults at once than the cluster must survive, its pools never run out, and its TCP connections

@@ -1,7 +1,7 @@
 # 0034: Rules that differ between nodes, partitions, lost routers and etcd's bytes
 
 An independent check showed each of these on a lab of four nodes. The figures are from one run of its cases, with 200 flows. The defects that it found and that
-are not mended are in [the known issues](../README.md#known-issues).
+are not mended are in [the known issues](../docs/reference/known-issues.md#known-issues).
 
 ## A node whose file has other rules
 

@@ -2,7 +2,7 @@
 
 ## Problem
 The pace that passes is set by the worst second, which is the one after a failure. Three nodes then carry the load of four, and each also sends and
-receives about 1.2 million records. At pace 1 the stage timer ([docs/stages.md](../docs/stages.md)) showed rounds of up to 940 µs in those seconds. The copy took
+receives about 1.2 million records. At pace 1 the stage timer ([docs/dev/stages.md](../docs/dev/stages.md)) showed rounds of up to 940 µs in those seconds. The copy took
 6.6 s, the retained log reached its bound, and a million packets were dropped for that reason alone.
 
 All runs here are of four nodes on the Xeon at pace 1, with one kill, 5 s into a run of 16. **Each line is one run**, and the host's speed varied between them by more than most steps gain.

@@ -6,7 +6,7 @@ crossed the network twice, in a datagram of its own or nearly so, and that netwo
 judge would not have kept up either: one machine listed every flow and compared every port, which at that size is 80 M flows and 6 GB of ports.
 
 ## What was built
-[docs/bench.md](../docs/bench.md#a-slice-beside-each-node) describes it. These were the choices.
+[docs/dev/bench.md](../docs/dev/bench.md#a-slice-beside-each-node) describes it. These were the choices.
 
 **A node has one router on each side, the slice beside it.** The alternative was for every node to know all 48 slices as routers, as it knows generators on their own
 machines. That takes 96 BFD sessions at each node, a route for each subscriber, since a shard's subscribers are scattered, and the node's own trains would cross the

@@ -16,7 +16,7 @@
 | Lifeguard (Dadgar and others, 2018) | A node that has signs of being slow itself waits longer, and a suspicion that others confirm is acted on sooner | A node that has stalled gives its peers a whole timeout more, and its own lateness raises the timeout. A suspicion that the witnesses share is acted on at once, and any other half a timeout later |
 
 ## What was built
-[timers.md](../docs/timers.md) has the rules and settings. Each node proposes one heartbeat plus three times the worst recent lateness, between 25 and 150 ms, and all go by the longest proposal. BFD's interval follows.
+[timers.md](../docs/operate/timers.md) has the rules and settings. Each node proposes one heartbeat plus three times the worst recent lateness, between 25 and 150 ms, and all go by the longest proposal. BFD's interval follows.
 
 | Question | Chosen | Not chosen |
 |---|---|---|
@@ -32,7 +32,7 @@ Four smaller changes take waits off the path. A node that has stopped hearing a 
 The wait for a broken link is half a timeout, and was a whole one. And a node that hears nobody asks etcd's leader to leave its server.
 
 ## In the simulator
-`keel-sim --detection` ([how to run it](../docs/timers.md#trying-timers-in-the-simulator)), with seed 0. Each time runs from the fault until the map has been rewritten, in ms. It leaves out BFD, etcd's elections and the first batch, so it is less than an outage.
+`keel-sim --detection` ([how to run it](../docs/operate/timers.md#trying-timers-in-the-simulator)), with seed 0. Each time runs from the fault until the map has been rewritten, in ms. It leaves out BFD, etcd's elections and the first batch, so it is less than an outage.
 The fixed timeouts run on the same code, so 40 ms is the old default but has the four changes above.
 
 | Nodes | `--seconds`, quiet and noisy | `--faults` | Each cell has |

@@ -27,7 +27,7 @@ All but the last follow from one measurement: the round trip from a worker to it
 |---|---|---|
 | How to estimate | A running median: each sample moves it by an eighth | TCP's mean and variance. One stall of 150 ms would move a mean by 19 ms, and such stalls come every few seconds |
 | For whom | One estimate for each worker | One for each backup. A new backup would start from nothing, just when it has the most to be sent |
-| A larger window | Only on a long path | Always 256. It would have changed what [the number](../docs/performance.md) was measured with, for no gain there |
+| A larger window | Only on a long path | Always 256. It would have changed what [the number](../docs/reference/performance.md) was measured with, for no gain there |
 | Sending to 47 peers | Linger | Two hops through groups. That halves the datagrams again but doubles the bytes, and [the slowest machines](0044-forty-eight-machines.md) are short of bytes. It was not built |
 
 ## Measured

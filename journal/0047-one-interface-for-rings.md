@@ -25,7 +25,7 @@ Only some servers can steer. VPP and `testpmd` choose a queue by their own threa
 With it off, the first worker reads that queue too, and frames are passed to the right thread in their buffers.
 
 ## What the kernel used to do
-- **Ages.** AF_XDP's bound serves every ring: a frame came after its ring was last empty, and after the read that made room for it. There is no bound the other way, so a paused backup cannot date old batches ([known limits](../docs/known-limits.md)).
+- **Ages.** AF_XDP's bound serves every ring: a frame came after its ring was last empty, and after the read that made room for it. There is no bound the other way, so a paused backup cannot date old batches ([known limits](../docs/reference/known-limits.md)).
 - **Stale output.** A posted frame cannot be recalled. Short rings were the first idea, but they lose a burst that follows a stall. So the rings stay long, and the node zeroes the Ethernet header of each frame that goes stale in one. That does nothing if the node is paused together with its server.
 - **Filters.** The control thread runs the very programs that the kernel runs, through an interpreter of 25 lines, so the rules are written once. Between nodes, the same two fields are checked before the cipher, and junk does not count towards a read's length.
   A real-time thread that is woken for each frame of a flood would take a whole CPU. One that sleeps until its next heartbeat would let the ring overflow. So after junk it polls, as often as keeps the ring under a quarter full: every 0.25 to 2 ms.

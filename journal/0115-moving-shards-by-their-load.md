@@ -3,7 +3,7 @@
 ## The problem
 
 With eight heavy subscribers in eight shards of one node, that node lost 10 to 17% of 746,000 packets a second for as long as they sent, beside three idle nodes. Placement knew only counts.
-[docs/load.md](../docs/load.md) has the rules that were chosen.
+[docs/operate/nodes.md](../docs/operate/nodes.md) has the rules that were chosen.
 
 ## What load is
 

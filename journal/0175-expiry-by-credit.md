@@ -10,7 +10,7 @@ Three more were found by faults on real processes: a node that stutters kept its
 |---|---|
 | Mend each corner | That is how the four histories came about. Each patch had made about one more bug |
 | Always keep flows until their room is needed, and judge the far end by one clock of service | Modelled, and not built. One clock cannot be right in a partial fault: if it runs on, a server that speaks first after a router's reboot is shut out, and if it stops, one dead router holds the whole firewall open. Tables stay full. It alone covers loss that no node sees |
-| **Credit.** When a known fault ends, move the deadlines that it hit, through the log, and forget it. After any fault, let flows that are due sleep for a timeout | Built. [guarantees.md](../docs/guarantees.md#2-survival) has the promise |
+| **Credit.** When a known fault ends, move the deadlines that it hit, through the log, and forget it. After any fault, let flows that are due sleep for a timeout | Built. [guarantees.md](../docs/reference/guarantees.md#2-survival) has the promise |
 
 ## What was decided while building it
 | Question | Tried or weighed | Chosen |

@@ -14,7 +14,7 @@ With these the same seed passed every check.
 
 ## What was weighed
 - **The new owner remembers the cuts that it saw**, in place of routes in the notes. That is exact for any size, but not for a node that never lost that router. The notes have 255 bytes, so a large cut is made coarser, by four bits of IPv4 at a time, and never smaller.
-- **No credit on the side that hears, if both stay in the routes.** That would be wrong. If that side has etcd it takes shards, the deaf side never learns of it, and loses their packets. It stays [a limit](../docs/known-limits.md#what-no-node-can-tell-apart).
+- **No credit on the side that hears, if both stay in the routes.** That would be wrong. If that side has etcd it takes shards, the deaf side never learns of it, and loses their packets. It stays [a limit](../docs/reference/known-limits.md#what-no-node-can-tell-apart).
 - **A tunnel gives way if it sent after the fault began.** Every sleeper's last packet came before the fault's end, so none can be told from one whose packets were lost. The price is that while two nodes are dead and not forgotten, an ended tunnel keeps its neighbours from that far end.
 
 ## What stricter checks then showed

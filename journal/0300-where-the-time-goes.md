@@ -5,7 +5,7 @@ One machine shows what a packet costs and how four nodes fail over. It cannot sh
 No release since before 0.1.0 had run on separate machines. So: the main job at full size, step by step and machine by machine, and then more load until something gives.
 
 ## How
-48 virtual machines of 8 vCPUs (41 of EPYC family 25 model 1, and 7 of model 17), each with a node and [a slice of the generator](../docs/bench.md#a-slice-beside-each-node), on VXLAN with 70-byte frames.
+48 virtual machines of 8 vCPUs (41 of EPYC family 25 model 1, and 7 of model 17), each with a node and [a slice of the generator](../docs/dev/bench.md#a-slice-beside-each-node), on VXLAN with 70-byte frames.
 Their network is a tunnel that takes its CPU from them: under load its round trip was 4.4 ms, and 15 at the 99th percentile. `keel` had the stage timer, whose signals and lines add to every figure. Each row is one run.
 
 ```sh
@@ -14,7 +14,7 @@ ETCD_OPTIONS='--heartbeat-interval=10 --election-timeout=50' scripts/where-time-
 scripts/where-time-goes print DIR
 ```
 
-[docs/stages.md](../docs/stages.md#on-many-machines) says what the columns are.
+[docs/dev/stages.md](../docs/dev/stages.md#on-many-machines) says what the columns are.
 
 ## Before the rebuilding: `7c65e6b0` at Harborline's peak
 60 million packets a second are offered. A packet took 14.5 ms, and the slowest 1% over 80. No breach.

@@ -108,7 +108,7 @@ This too was independent, with a client and a judge of its own. It ran on `64359
 It found these:
 
 - **Overload with a long `node.round_us` let 1 to 4% of packets through**, and 63 TCP connections timed out. Since [0045](0045-refusing-new-flows.md), the same loads get 51 to 76% through.
-- **Twice a pause stopped some flows for its whole 1.5 s**, just after another node's loss had been healed. It is among the [known defects](../README.md#known-issues).
+- **Twice a pause stopped some flows for its whole 1.5 s**, just after another node's loss had been healed. It is among the [known defects](../docs/reference/known-issues.md#known-issues).
 - **Up to 160 packets in a run were dropped as out of window**, nearly all at splits in the runs that were traced. No connection broke. We have not explained it.
 
 Another 240 connections failed in two labs that lost half of all packets to overload. The check had capped TCP's retransmission timeout at 1 s, so their ends gave up after 6 to 14 s. It was changed to allow more tries, and then the same seed lost none.
@@ -274,7 +274,7 @@ Two or three labs shared 8 CPUs with other work. Where the client stalled hundre
 - **A frozen worker cost 287, 302 and 318 ms** (and once 153), which passes only because the judge allows for the 20 ms between a flow's packets.
 - **A planned move can delay an event of the block log by 8 s**, since its report is lost and is repeated only then. If the repeat met another move, it would be late. That was not seen.
 - **A packet that is handed off over a slow path is forwarded when it comes.** That was 0.6 s here. No delay of over a second, which is G10's bound, was tried.
-- A partition with whole shards on both sides stops those of one side until it is mended, as [network.md](../docs/network.md#partitions) says. The new episodes set no limit for it, but one of `defects` does: see above.
+- A partition with whole shards on both sides stops those of one side until it is mended, as [network.md](../docs/operate/network.md#partitions) says. The new episodes set no limit for it, but one of `defects` does: see above.
 
 ### The changes to the checker
 The earlier changes were read against the first checker. The client's and the selftest's lose nothing that a NAT could be held to. Two others were not right:
@@ -355,7 +355,7 @@ A frozen worker cost up to 290 ms. `partner_of_frozen_main_dies_at_once` once co
 
 ### The partition with etcd on both sides
 The shards that lie wholly on the side that leaves the routes stop for the whole cut. **That breaks no promise on the list.** K1 asks Keel to carry the traffic "or else say why not", W2 is about groups with no shard, and no row gives 2 s.
-The requirement for the fix was that the side that can carry more gets the traffic, with the price recorded. These shards are that price. It is a real loss, and stays among the [known defects](../README.md#known-issues):
+The requirement for the fix was that the side that can carry more gets the traffic, with the price recorded. These shards are that price. It is a real loss, and stays among the [known defects](../docs/reference/known-issues.md#known-issues):
 their holders are well and reach the routers, so a design that sent packets across by way of the routers could carry them.
 
 So the limit of 2 s for all shards was replaced by the check **sides**. It asks that:
@@ -525,7 +525,7 @@ That looks like a want of CPU, at a load of about 100, but was not shown to be. 
 **The first client's G5.** The headers of all TCP segments were captured at both hosts, and what each received was replayed through a receiver of RFC 9293 and 5961. **In all 225 cases the connection was still open at one end.**
 For example, bytes 1 to 1,036 were lost, 1 to 49 were sent in their place, and the RST then had the number 1,037, where its receiver expected 50. A real end challenges that, and this client does not.
 Of the 37,145 connections in those 30 records that had truly ended, two let a packet in, at 2.0 and 2.9 s after the timeout, which the judge allowed since their shards had stood still.
-Each had a retransmission with new data that began before what Keel had seen acknowledged, and a FIN that the client never acknowledged, so [it is not believed](../docs/tcp-verdicts.md#how-a-connection-ends).
+Each had a retransmission with new data that began before what Keel had seen acknowledged, and a FIN that the client never acknowledged, so [it is not believed](../docs/reference/tcp-verdicts.md#how-a-connection-ends).
 As a control, the present client ran `tight` and `direct` on `3a39c68`, and none got in. In `tight` the capture had 0.2% fewer packets than the record, which was not traced.
 
 ### Outages over 300 ms

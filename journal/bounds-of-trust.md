@@ -9,7 +9,7 @@ One breaks a promise, and is still open.
 | | The hole | Who can use it, under the default settings | The promise nearest to it |
 |---|---|---|---|
 | K32 | After the upgrade from 0.1.0, a rule with no protocol also matches GRE, ESP and 6in4 | Nobody. It takes an inbound `accept`, and a host that is not translated | Kept. The first matching rule decides, a rule with no protocol matches all, and tunnels obey the rules. The changelog of 0.2.0 has the step that keeps them out. To narrow such rules now would cut tunnels that 0.2.0's manual lets in |
-| K33 | A forged RST ends a quiet connection, if its challenge is lost or never sent | One who knows both ends and guesses the sequence number to 64 KiB | **Broken:** a flow keeps its verdict. It is among [the known issues](../README.md#known-issues), as `a_quiet_connection_outlasts`. The NAT cannot tell that silence from the silence after a true RST, and [what was tried](0058-which-rsts-are-believed.md) is recorded |
+| K33 | A forged RST ends a quiet connection, if its challenge is lost or never sent | One who knows both ends and guesses the sequence number to 64 KiB | **Broken:** a flow keeps its verdict. It is among [the known issues](../docs/reference/known-issues.md#known-issues), as `a_quiet_connection_outlasts`. The NAT cannot tell that silence from the silence after a true RST, and [what was tried](0058-which-rsts-are-believed.md) is recorded |
 | K34 | A sweep in a server's name keeps UDP flows to that server alive | One who can forge that server's address, for ports other than DNS, NTP and QUIC | Kept: either end prolongs such a flow, no flow is evicted, and each subscriber's limits and the reserves hold. **It has no fix that keeps the first of these**, since the packets are those of a slow one-way stream. [Five rounds of guessing](0060-a-plain-rule-for-sweeps.md) ended true streams. `timeouts.query_ports` closes it for any port |
 | K35 | A scan from many addresses fills the inbound share | Nobody. It takes open filtering, a forward or a rule | Kept: flows from outside keep to their share, and use no subscriber's quota |
 | | Subscribers have no limit on packets a second | A subscriber | None is promised. In overload, heavy subscribers are limited. What a surge costs is among the known issues |

@@ -28,7 +28,7 @@ Three runs each cannot show that either misses its limits less often.
 
 ## A zone's loss
 
-These are the runs behind [the manual's figures](../docs/scale.md#the-loss-of-a-site), by its command. The builds took turns. The newer had the fixes up to `f689b7e3`, and that of [the first scrape](bugs/cluster-first-scrape-causes-a-failover.md).
+These are the runs behind [the manual's figures](../docs/reference/scale.md#the-loss-of-a-site), by its command. The builds took turns. The newer had the fixes up to `f689b7e3`, and that of [the first scrape](bugs/cluster-first-scrape-causes-a-failover.md).
 
 | Outages of each run, ms | Two copies | Three copies |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Performance before the fast path
 
-These figures were once in [docs/performance.md](../docs/performance.md), which has today's. The last number of that time was 555,000 packets/s a core, at pace 0.5 and `8f55cbf`.
+These figures were once in [docs/reference/performance.md](../docs/reference/performance.md), which has today's. The last number of that time was 555,000 packets/s a core, at pace 0.5 and `8f55cbf`.
 
 **This page was measured on earlier code, mostly once, and its reports were not kept.** "The final code" there is `57c1752`. It passed
 the failover workload at pace 0.6 in one run of three, and at 0.7 in none, which is why neither pace counts.

@@ -1,6 +1,6 @@
 # Failover times and 48 nodes, before kept copies
 
-These figures were once in [docs/scale.md](../docs/scale.md), which has today's. They are of earlier code, with fixed timers, and most of their reports were not kept.
+These figures were once in [docs/reference/scale.md](../docs/reference/scale.md), which has today's. They are of earlier code, with fixed timers, and most of their reports were not kept.
 
 The machines, the wire and their limits are those of [performance.md](earlier-performance.md). The failovers are at scale 1 and pace 1, on 4 nodes.
 **They take four workers on each node to pass.** With two, an heir is now and then overloaded.
@@ -86,7 +86,7 @@ The figures for CPU compare the first two lines with `harborline.toml` on 4 node
 [The journal](0013-placement.md) has the simulator's census of up to 500 nodes.
 
 The lost flows are not explained for certain. As that run ended, latency was passing the second after which a probe counts as lost,
-so we believe that the flows were there. The judge of that time could not tell a late probe from a lost flow. [It now can](../docs/bench.md#how-lost-flows-are-found), but the run has not been repeated.
+so we believe that the flows were there. The judge of that time could not tell a late probe from a lost flow. [It now can](../docs/dev/bench.md#how-lost-flows-are-found), but the run has not been repeated.
 
 ## On separate virtual machines
 
@@ -102,6 +102,6 @@ all were void, because the generator was 1 to 2 ms late. Lateness swamps the ben
 Two copies were back within a second each time. In the first two runs, a link that lost 2% caused no failover, and a drain lost no packet
 at 8 nodes and about 20 at 48.
 
-With [a slice of the generator beside each node](../docs/bench.md#a-slice-beside-each-node), 8 such machines have since carried 10 M packets/s with `direct` steering and 5 M with `ecmp`,
+With [a slice of the generator beside each node](../docs/dev/bench.md#a-slice-beside-each-node), 8 such machines have since carried 10 M packets/s with `direct` steering and 5 M with `ecmp`,
 through a kill and a pause, with no breach. No run met every limit, and with `direct` the longest that a flow lost packets for varied from 0.1 to 1.2 s. [The journal](0040-a-slice-beside-each-node.md#measured) has
 all the runs. [0044](0044-forty-eight-machines.md) has those on 48.

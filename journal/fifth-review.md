@@ -55,4 +55,4 @@ Every `#[test]` of `ae6bd44` was compared with its namesake, and those that diff
 - Any of this under load, or on a wire other than VXLAN.
 - `keel init`'s questions on a terminal, and a migration that is interrupted.
 - Whether each planted bug is still caught, and whether the moved ones plant just what they did.
-- The partition in which both sides stay in the routes. It is one fault and can still expire flows, as [the known limits](../docs/known-limits.md#partitions) say.
+- The partition in which both sides stay in the routes. It is one fault and can still expire flows, as [the known limits](../docs/reference/known-limits.md#partitions) say.

@@ -109,7 +109,7 @@ It is stricter in that a warning no longer passes. The case's bound is four tent
 
 No drain was refused. None of these broke the case's bound, but 400 copies [once did](bugs/cluster-many-shards-slow-takeover.md). By reading, 41 nodes that are drained to four are the case's own cluster, which was not run.
 So the bug is mended for new clusters with even zones, and only warned of in the others. To refuse a drain would not mend that, since the node can be stopped without one, and nor can a failure be refused.
-Such a founding and such drains [have since been refused](bugs/cluster-shard-limit-got-round.md). The rest is a [known defect](../README.md#known-issues).
+Such a founding and such drains [have since been refused](bugs/cluster-shard-limit-got-round.md). The rest is a [known defect](../docs/reference/known-issues.md#known-issues).
 
 ## Once more, at `cf1a58f`
 

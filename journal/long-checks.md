@@ -80,7 +80,7 @@ missed the limit on p99, with 1.3 to 5.0 ms, and one missed those on loss and re
 
 A node's memory was flat: 32 to 35 MB on average in every five minutes, and never over 48. The faults restart nodes, and
 the longest that one ran was 25 minutes. etcd's was not: each member grew steadily from 56 to 125 MB, since it keeps every write until a snapshot.
-Two more runs at `c34d5ba` compared its default with the setting that the lab and [the guide](../docs/deploy.md) now have. Neither had a breach, and both missed p99.
+Two more runs at `c34d5ba` compared its default with the setting that the lab and [the guide](../docs/start/deploy.md) now have. Neither had a breach, and both missed p99.
 
 | etcd's `snapshot-count` | Memory of all nodes and members in each quarter, MB | Longest outage, apart from splits | |
 |---|---|---|---|

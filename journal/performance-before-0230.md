@@ -17,7 +17,7 @@ Small frames are those of `harborline.toml`, of 64 to 70 bytes. Real frames are 
 | VXLAN, with many datagrams to a send, which no router does | `ecmp` | 1.3 to 1.4 | 1.7 † |
 | VXLAN, with `--single-datagrams` | `ecmp` | 0.09 † | 0.4 † |
 
-These runs also ended before UDP flows began to expire, so they are above [what a core carries](../docs/bench.md#the-most-that-a-core-carries). Each is the best of a few paces:
+These runs also ended before UDP flows began to expire, so they are above [what a core carries](../docs/dev/bench.md#the-most-that-a-core-carries). Each is the best of a few paces:
 
 ```sh
 sudo keel-lab bench workloads/harborline.toml --pace 2.5 --nodes 4 --wire memif --steering direct --warmup 8 --seconds 3 --set wire.memif.checksum_offload=false
@@ -89,5 +89,5 @@ None had a breach, and no flow was out for over 82 ms. Two missed the limit of 1
 sudo keel-lab bench workloads/harborline-failover.toml --nodes 4 --pace 0.6
 ```
 
-[Sizing](../docs/deploy.md#sizing) says what to allow on VXLAN and AF_XDP, and [wires](../docs/wires.md#what-af_xdp-costs) compares AF_XDP with Linux's own NAT. Those figures are of release 0.1.0 or earlier.
+[Sizing](../docs/start/sizing.md#sizing) says what to allow on VXLAN and AF_XDP, and [wires](../docs/start/io-drivers.md#what-af_xdp-costs) compares AF_XDP with Linux's own NAT. Those figures are of release 0.1.0 or earlier.
 **The project's number**, the packets a second for each core at the highest load that passes `make number` on memif, has not been measured for this release. Its pace is below 0.9: in one run there, `harborline-failover.toml` missed the limits on p99, loss and refusals.

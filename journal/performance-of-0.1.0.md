@@ -1,9 +1,9 @@
 # Performance up to 0.1.0
 
-This was the manual's page at that release. [The present one](../docs/performance.md) has today's figures.
+This was the manual's page at that release. [The present one](../docs/reference/performance.md) has today's figures.
 
 **The number: 1,090,000 protected packets/s a core**, at pace 1. That is Harborline's peak, 1.25 million packets/s a node, on one worker, and through the failure of one node in four.
-It is from `make number` at `67b8015` on the Xeon, by [its whole rule](../docs/bench.md): all six runs passed, and [their reports](../reports) are kept.
+It is from `make number` at `67b8015` on the Xeon, by [its whole rule](../docs/dev/bench.md): all six runs passed, and [their reports](../reports) are kept.
 That, and every timing on this page but those of [the next section](#what-the-fixes-cost), is from before the [fixes of bugs](bugs), which by `008f06b` had added 12% to a packet's instructions.
 
 | Workload | Packets/s a core | Median latency, ms | p99, ms | Longest outage, ms | Two copies again, s | Most cores on one node |
@@ -87,7 +87,7 @@ The `direct` series was of a later build, with a draft of the change for [long p
 
 ## Where the time goes
 
-From [`make stages`](../docs/stages.md), at pace 1 with rounds of 150 µs. Before is `517538b`, and after is `14fadea`; they ran side by side. Each figure includes the timer's own cost, about 20 ns in all.
+From [`make stages`](../docs/dev/stages.md), at pace 1 with rounds of 150 µs. Before is `517538b`, and after is `14fadea`; they ran side by side. Each figure includes the timer's own cost, about 20 ns in all.
 
 | ns a packet | Before | After |
 |---|---|---|

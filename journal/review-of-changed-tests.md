@@ -71,7 +71,7 @@ The peer that keeps a batch is not chosen by `are_apart`. If the first does not 
 - `floods`, `overload`, `slow_worker` and the flood in `xdp` run with the fixed timers as they did, and on the defaults too. `pauses` has all nine pauses with both.
 - The collector's two-node test and `the_shard_of_a_node_without_tcp_goes_on_giving_blocks` were tightened as asked.
 - `takeover_time` no longer takes off stalls that Keel's own load causes. It still takes off all that the host causes, so it shows little on a busy one. It is a new test, and replaces none.
-- The forged beacon and the batch that no peer keeps are **open**, with no fix tried yet, and are in [the known defects](../README.md#known-issues). `HEARTBEATS_IN_HOLD` is still 4.
+- The forged beacon and the batch that no peer keeps are **open**, with no fix tried yet, and are in [the known defects](../docs/reference/known-issues.md#known-issues). `HEARTBEATS_IN_HOLD` is still 4.
 
 ## A second independent check, by reading
 At `b8820c8`. Nothing was built or run, and the journals' figures were taken on trust.
@@ -134,7 +134,7 @@ On a port that has ever had a forward, the judge accepts `InboundShare` for a ne
 *Remedy:* accept `TunnelTaken` only for a tunnel, and forget a forward once its removal is in force.
 
 ### The guests, against `cfc98895`
-**They are not as strict.** The verdict at the end is the same: no breach, `keel verify`, `keel who`, and clean logs. But they try less. [The guide](../docs/deploy.md#on-emulated-servers) claims only the combinations that are left.
+**They are not as strict.** The verdict at the end is the same: no breach, `keel verify`, `keel who`, and clean logs. But they try less. [The guide](../docs/dev/evidence.md#on-emulated-servers) claims only the combinations that are left.
 
 | Change | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|

@@ -1,12 +1,12 @@
 # Scale and failover times of 0.1.0
 
-This was [docs/scale.md](../docs/scale.md), which now describes a later release.
+This was [docs/reference/scale.md](../docs/reference/scale.md), which now describes a later release.
 
 **Keel has carried Harborline's whole peak on 48 separate virtual machines:** 60 million packets and 3 million new connections a second, through 80 million flows. Machines were killed, paused and cut off under that load,
 and no flow was lost or changed. With the default timers, no flow lost packets for longer than 281 ms after a single failure.
 An earlier run, of draft code with fixed timers and `ecmp`, overloaded one machine's network: there a kill cost 8,855 ms, and the longest loss was 19 s. No run met every limit of the bench; [the journal](0044-forty-eight-machines.md) has them all.
 **These runs used timeouts a tenth of the shipped ones, or less**: `udp_s = 30`, `tcp_transitory_s = 10` and `port_rest_s = 1`, where the defaults are 300, 240 and 120.
-With the defaults the same traffic needs about 1.3 billion records, by [the rule for sizing](../docs/sizing.md), and memory to match. The runs are of `6435913`, an earlier version, and have not been repeated.
+With the defaults the same traffic needs about 1.3 billion records, by [the rule for sizing](../docs/start/sizing.md), and memory to match. The runs are of `6435913`, an earlier version, and have not been repeated.
 
 ![Throughput, latency, loss and flows with one copy, while one node of 48 is killed and another paused](failover-48.svg)
 
@@ -28,12 +28,12 @@ For the whole cluster, at the peak. **Figures in italics are extrapolated**, and
 - `ecmp` with small frames was run at half the rate, with the tables full. Its cores and its bytes for each packet are doubled here.
 - Real frames were run on [4 nodes on one machine](#real-frames), and their cost for each packet is multiplied by 60 million. Those workers polled, so their cores include the room for a failure.
 - With small frames, the cores are what the nodes used, with workers that sleep. A worker that is given a CPU of its own polls, and so takes all of it.
-- Memory is about 600 MB on each node. Allow [the bound](../docs/sizing.md), which is higher.
+- Memory is about 600 MB on each node. Allow [the bound](../docs/start/sizing.md), which is higher.
 - **No network card was involved.** Frames reached the nodes over VXLAN with segmentation offload, many to a system call. With one datagram to a call, a core forwards [a tenth as many](performance-of-0.1.0.md#against-linux). Measure your own servers before you buy.
 
 ## How it was run
 
-Each machine had 8 EPYC vCPUs, and ran a node and [a slice of the generator](../docs/bench.md#a-slice-beside-each-node), which played that node's routers. Three also ran etcd.
+Each machine had 8 EPYC vCPUs, and ran a node and [a slice of the generator](../docs/dev/bench.md#a-slice-beside-each-node), which played that node's routers. Three also ran etcd.
 
 - **These crossed the real network:** the log, hand-offs, new copies, heartbeats and etcd. So did the packets of witnesses, of shards that had moved, and with `ecmp` nearly all packets, but in bundles of 30 bytes each and not as frames.
 - **These did not:** the subscribers' frames, and with `direct` steering most of their packets in any form.
@@ -71,7 +71,7 @@ The ten minutes are void because the machines' clocks may have drifted 55 ms apa
 | Partition | 242 253 262 263 264 |
 | A machine destroyed | 173 188 193 194 210 |
 
-Most of each is the failure timeout, which on these machines [rises to its ceiling](../docs/timers.md) of 150 ms. A destroyed machine was imitated, by killing its programs and silencing it. Its shards are judged by their witnesses, 5% of their flows.
+Most of each is the failure timeout, which on these machines [rises to its ceiling](../docs/operate/timers.md) of 150 ms. A destroyed machine was imitated, by killing its programs and silencing it. Its shards are judged by their witnesses, 5% of their flows.
 
 `scripts/scale-workload zones` has larger faults. In one run at full rate, none caused a breach:
 

@@ -16,7 +16,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "Some shards forward nothing, or no node can be scraped"
-              runbook: docs/runbook.md#keelshardsstalled
+              runbook: docs/operate/runbook.md#keelshardsstalled
 
   - interval: 30s
     input_series:
@@ -30,7 +30,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "Some shards forward nothing, or no node can be scraped"
-              runbook: docs/runbook.md#keelshardsstalled
+              runbook: docs/operate/runbook.md#keelshardsstalled
 
   - interval: 30s
     input_series:
@@ -44,7 +44,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "Some shards have no owner, and their subscribers have no service"
-              runbook: docs/runbook.md#keelshardswithoutowner
+              runbook: docs/operate/runbook.md#keelshardswithoutowner
 
   - interval: 30s
     input_series:
@@ -63,7 +63,7 @@ tests:
           - exp_labels: {severity: critical, job: keel, instance: n0, side: inside}
             exp_annotations:
               summary: "n0 owns shards but has no router on one side"
-              runbook: docs/runbook.md#keelbfddownwithshards
+              runbook: docs/operate/runbook.md#keelbfddownwithshards
 
   - interval: 30s
     input_series:
@@ -77,7 +77,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "A shard lost every copy of its flows"
-              runbook: docs/runbook.md#keelflowslost
+              runbook: docs/operate/runbook.md#keelflowslost
 
   - interval: 30s
     input_series:
@@ -93,7 +93,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "Some shards have one copy, and another failure would lose their flows"
-              runbook: docs/runbook.md#keelflowswithonecopy
+              runbook: docs/operate/runbook.md#keelflowswithonecopy
 
   - interval: 30s
     input_series:
@@ -108,7 +108,7 @@ tests:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
               summary: "Some shards have two copies of three"
-              runbook: docs/runbook.md#keelshardsshortofcopies
+              runbook: docs/operate/runbook.md#keelshardsshortofcopies
 
   - interval: 30s
     input_series:
@@ -121,7 +121,7 @@ tests:
           - exp_labels: {severity: critical, job: keel, instance: n0}
             exp_annotations:
               summary: "n0 found a backup that differs from its owner"
-              runbook: docs/runbook.md#keelcopiesdiffer
+              runbook: docs/operate/runbook.md#keelcopiesdiffer
 
   - interval: 30s
     input_series:
@@ -134,7 +134,7 @@ tests:
           - exp_labels: {severity: warning, job: keel, instance: n0}
             exp_annotations:
               summary: "n0 refused a change that its table could not take"
-              runbook: docs/runbook.md#keeltransactionsrefused
+              runbook: docs/operate/runbook.md#keeltransactionsrefused
 
   - interval: 30s
     input_series:
@@ -148,7 +148,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "New flows are refused for lack of ports"
-              runbook: docs/runbook.md#keelpoolfull
+              runbook: docs/operate/runbook.md#keelpoolfull
 
   - interval: 30s
     input_series:
@@ -161,7 +161,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "New flows are refused for lack of room in a table"
-              runbook: docs/runbook.md#keeltablefull
+              runbook: docs/operate/runbook.md#keeltablefull
 
   - interval: 30s
     input_series:
@@ -174,7 +174,7 @@ tests:
           - exp_labels: {severity: critical, job: keel, instance: n0, reason: old_policy}
             exp_annotations:
               summary: "n0 refuses new flows because it lacks the newest policy"
-              runbook: docs/runbook.md#keeloldpolicy
+              runbook: docs/operate/runbook.md#keeloldpolicy
 
   - interval: 30s
     input_series:
@@ -187,7 +187,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "The port-block log's backlog is full, and new blocks are refused"
-              runbook: docs/runbook.md#keelblocklogfull
+              runbook: docs/operate/runbook.md#keelblocklogfull
 
   - interval: 30s
     input_series:
@@ -200,7 +200,7 @@ tests:
           - exp_labels: {severity: critical, job: keel, instance: n0}
             exp_annotations:
               summary: "The port-block log of n0 is not getting through"
-              runbook: docs/runbook.md#keelblocklogfailing
+              runbook: docs/operate/runbook.md#keelblocklogfailing
 
   - interval: 30s
     input_series:
@@ -213,7 +213,7 @@ tests:
           - exp_labels: {severity: critical, job: keel, instance: n0}
             exp_annotations:
               summary: "n0 cannot reach etcd, so a failure now would stall shards"
-              runbook: docs/runbook.md#keeletcdunreachable
+              runbook: docs/operate/runbook.md#keeletcdunreachable
 
   - interval: 30s
     input_series:
@@ -226,7 +226,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "etcd refuses writes, so a failure now would stall shards"
-              runbook: docs/runbook.md#keeletcdfull
+              runbook: docs/operate/runbook.md#keeletcdfull
 
   - interval: 30s
     input_series:
@@ -239,7 +239,7 @@ tests:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
               summary: "A member of etcd is out, so one more failure may stall shards"
-              runbook: docs/runbook.md#keeletcdmemberout
+              runbook: docs/operate/runbook.md#keeletcdmemberout
 
   - interval: 30s
     input_series:
@@ -252,7 +252,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "etcd has lost data, and a failure now may stall shards"
-              runbook: docs/runbook.md#keeletcdbehind
+              runbook: docs/operate/runbook.md#keeletcdbehind
 
   - interval: 30s
     input_series:
@@ -265,7 +265,7 @@ tests:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
               summary: "etcd holds a value that the nodes cannot use"
-              runbook: docs/runbook.md#keeletcddamaged
+              runbook: docs/operate/runbook.md#keeletcddamaged
 
   - interval: 30s
     input_series:
@@ -279,7 +279,7 @@ tests:
           - exp_labels: {severity: critical, job: keel, instance: n0}
             exp_annotations:
               summary: "n0 drops more than one packet in a thousand because it cannot keep up"
-              runbook: docs/runbook.md#keeloverloaded
+              runbook: docs/operate/runbook.md#keeloverloaded
 
   - interval: 30s
     input_series:
@@ -292,7 +292,7 @@ tests:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
               summary: "A node failed, and its shards were given to others"
-              runbook: docs/runbook.md#keelfailover
+              runbook: docs/operate/runbook.md#keelfailover
 
   - interval: 30s
     input_series:
@@ -305,7 +305,7 @@ tests:
           - exp_labels: {severity: warning, job: keel, instance: n0}
             exp_annotations:
               summary: "n0 does not answer Prometheus"
-              runbook: docs/runbook.md#keelnodedown
+              runbook: docs/operate/runbook.md#keelnodedown
 
   - interval: 30s
     input_series:
@@ -318,7 +318,7 @@ tests:
           - exp_labels: {severity: warning, job: keel, instance: n0}
             exp_annotations:
               summary: "n0 runs, but is in contact with no other node"
-              runbook: docs/runbook.md#keelnodeisolated
+              runbook: docs/operate/runbook.md#keelnodeisolated
 
   - interval: 30s
     input_series:
@@ -333,7 +333,7 @@ tests:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
               summary: "Fewer than three nodes serve, so the next failure may stop all forwarding"
-              runbook: docs/runbook.md#keeltoofewnodes
+              runbook: docs/operate/runbook.md#keeltoofewnodes
 
   - interval: 30s
     input_series:
@@ -347,7 +347,7 @@ tests:
           - exp_labels: {severity: warning, job: keel, instance: n0, side: inside, router: a}
             exp_annotations:
               summary: "BFD is down between n0 and a router"
-              runbook: docs/runbook.md#keelbfddown
+              runbook: docs/operate/runbook.md#keelbfddown
 
   - interval: 30s
     input_series:
@@ -361,7 +361,7 @@ tests:
           - exp_labels: {severity: warning, job: keel, instance: n0, from: n1}
             exp_annotations:
               summary: "Datagrams from n1 to n0 are being lost"
-              runbook: docs/runbook.md#keelbadpath
+              runbook: docs/operate/runbook.md#keelbadpath
 
   - interval: 30s
     input_series:
@@ -375,7 +375,7 @@ tests:
           - exp_labels: {severity: warning, job: keel, address: 198.18.0.63}
             exp_annotations:
               summary: "198.18.0.63 is flooded from outside"
-              runbook: docs/runbook.md#keeladdressflooded
+              runbook: docs/operate/runbook.md#keeladdressflooded
 
   - interval: 30s
     input_series:
@@ -388,7 +388,7 @@ tests:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
               summary: "An external address has given out 85% of its ports"
-              runbook: docs/runbook.md#keelpoolnearlyfull
+              runbook: docs/operate/runbook.md#keelpoolnearlyfull
 
   - interval: 30s
     input_series:
@@ -401,7 +401,7 @@ tests:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
               summary: "A shard's table is 85% full"
-              runbook: docs/runbook.md#keeltablenearlyfull
+              runbook: docs/operate/runbook.md#keeltablenearlyfull
 
   - interval: 30s
     input_series:
@@ -414,7 +414,7 @@ tests:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
               summary: "85% of the room for subscribers is used, in the cluster or in one shard"
-              runbook: docs/runbook.md#keelsubscribersnearlyfull
+              runbook: docs/operate/runbook.md#keelsubscribersnearlyfull
 
   - interval: 30s
     input_series:
@@ -430,7 +430,7 @@ tests:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
               summary: "85% of the room for subscribers is used, in the cluster or in one shard"
-              runbook: docs/runbook.md#keelsubscribersnearlyfull
+              runbook: docs/operate/runbook.md#keelsubscribersnearlyfull
 
   - interval: 30s
     input_series:
@@ -445,7 +445,7 @@ tests:
           - exp_labels: {severity: warning, job: keel, instance: n0}
             exp_annotations:
               summary: "Packets on n0 wait over 10 ms for their second copy"
-              runbook: docs/runbook.md#keelcommitslow
+              runbook: docs/operate/runbook.md#keelcommitslow
 
   - interval: 30s
     input_series:
@@ -459,7 +459,7 @@ tests:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
               summary: "If a node or a zone failed, the rest could not carry the load"
-              runbook: docs/runbook.md#keelnocapacityforfailure
+              runbook: docs/operate/runbook.md#keelnocapacityforfailure
 
   - interval: 30s
     input_series:
@@ -473,7 +473,7 @@ tests:
           - exp_labels: {severity: warning, job: keel, instance: n0}
             exp_annotations:
               summary: "One more failure would not fit in the memory of n0"
-              runbook: docs/runbook.md#keelnoroomforfailure
+              runbook: docs/operate/runbook.md#keelnoroomforfailure
 
   - interval: 30s
     input_series:
@@ -487,14 +487,14 @@ tests:
           - exp_labels: {severity: warning, job: keel, instance: n0, reason: kernel_wire}
             exp_annotations:
               summary: "The kernel of n0 drops packets before Keel can read them"
-              runbook: docs/runbook.md#keelkerneldrops
+              runbook: docs/operate/runbook.md#keelkerneldrops
       - alertname: KeelOverloaded
         eval_time: 14m
         exp_alerts:
           - exp_labels: {severity: critical, job: keel, instance: n0}
             exp_annotations:
               summary: "n0 drops more than one packet in a thousand because it cannot keep up"
-              runbook: docs/runbook.md#keeloverloaded
+              runbook: docs/operate/runbook.md#keeloverloaded
 
   - interval: 30s
     input_series:
@@ -508,7 +508,7 @@ tests:
           - exp_labels: {severity: critical, job: keel, instance: n0, reason: retained_log_full}
             exp_annotations:
               summary: "n0 dropped packets because a new copy took too long after a failover"
-              runbook: docs/runbook.md#keelretainedlogfull
+              runbook: docs/operate/runbook.md#keelretainedlogfull
       - {alertname: KeelRetainedLogFull, eval_time: 17m}
 
   - interval: 30s
@@ -526,8 +526,8 @@ tests:
           - exp_labels: {severity: warning, job: bytes}
             exp_annotations:
               summary: "Traffic or new flows are under half of what they were 15 minutes ago"
-              runbook: docs/runbook.md#keeltrafficfell
+              runbook: docs/operate/runbook.md#keeltrafficfell
           - exp_labels: {severity: warning, job: flows}
             exp_annotations:
               summary: "Traffic or new flows are under half of what they were 15 minutes ago"
-              runbook: docs/runbook.md#keeltrafficfell
+              runbook: docs/operate/runbook.md#keeltrafficfell

@@ -1,4 +1,4 @@
-# Each alert has an entry in docs/runbook.md, and a test in alerts-test.yml. One `job` is one cluster.
+# Each alert has an entry in docs/operate/runbook.md, and a test in alerts-test.yml. One `job` is one cluster.
 groups:
   - name: keel
     rules:
@@ -9,7 +9,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Some shards forward nothing, or no node can be scraped"
-          runbook: docs/runbook.md#keelshardsstalled
+          runbook: docs/operate/runbook.md#keelshardsstalled
 
       # A node that is cut off hears no owner but itself, so the best-informed node counts.
       - alert: KeelShardsWithoutOwner
@@ -18,7 +18,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Some shards have no owner, and their subscribers have no service"
-          runbook: docs/runbook.md#keelshardswithoutowner
+          runbook: docs/operate/runbook.md#keelshardswithoutowner
 
       # A node that is alone takes its BFD down itself, and the others take its shards.
       - alert: KeelBfdDownWithShards
@@ -28,7 +28,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} owns shards but has no router on one side"
-          runbook: docs/runbook.md#keelbfddownwithshards
+          runbook: docs/operate/runbook.md#keelbfddownwithshards
 
       # Every node reports the cluster's count, and one that has just started may briefly report zero.
       - alert: KeelFlowsLost
@@ -36,7 +36,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A shard lost every copy of its flows"
-          runbook: docs/runbook.md#keelflowslost
+          runbook: docs/operate/runbook.md#keelflowslost
 
       # A node that is cut off goes on counting shards that others have long taken over.
       - alert: KeelFlowsWithOneCopy
@@ -45,7 +45,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Some shards have one copy, and another failure would lose their flows"
-          runbook: docs/runbook.md#keelflowswithonecopy
+          runbook: docs/operate/runbook.md#keelflowswithonecopy
 
       # The drops may be over between two scrapes, so they count for ten minutes.
       - alert: KeelRetainedLogFull
@@ -53,21 +53,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} dropped packets because a new copy took too long after a failover"
-          runbook: docs/runbook.md#keelretainedlogfull
+          runbook: docs/operate/runbook.md#keelretainedlogfull
 
       - alert: KeelCopiesDiffer
         expr: increase(keel_verify_differences_total[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} found a backup that differs from its owner"
-          runbook: docs/runbook.md#keelcopiesdiffer
+          runbook: docs/operate/runbook.md#keelcopiesdiffer
 
       - alert: KeelTransactionsRefused
         expr: increase(keel_transactions_refused_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refused a change that its table could not take"
-          runbook: docs/runbook.md#keeltransactionsrefused
+          runbook: docs/operate/runbook.md#keeltransactionsrefused
 
       - alert: KeelPoolFull
         expr: sum by (job) (rate(keel_drops_total{reason="pool_full"}[1m])) > 0
@@ -75,7 +75,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "New flows are refused for lack of ports"
-          runbook: docs/runbook.md#keelpoolfull
+          runbook: docs/operate/runbook.md#keelpoolfull
 
       - alert: KeelTableFull
         expr: sum by (job) (rate(keel_drops_total{reason=~"table_full|subscribers_full"}[1m])) > 0
@@ -83,7 +83,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "New flows are refused for lack of room in a table"
-          runbook: docs/runbook.md#keeltablefull
+          runbook: docs/operate/runbook.md#keeltablefull
 
       - alert: KeelOldPolicy
         expr: rate(keel_drops_total{reason="old_policy"}[1m]) > 0
@@ -91,7 +91,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses new flows because it lacks the newest policy"
-          runbook: docs/runbook.md#keeloldpolicy
+          runbook: docs/operate/runbook.md#keeloldpolicy
 
       - alert: KeelBlockLogFull
         expr: max by (job) (keel_block_log_fullest_ratio) >= 1
@@ -99,7 +99,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The port-block log's backlog is full, and new blocks are refused"
-          runbook: docs/runbook.md#keelblocklogfull
+          runbook: docs/operate/runbook.md#keelblocklogfull
 
       # At full load the default backlog lasts less than a minute.
       - alert: KeelBlockLogFailing
@@ -108,7 +108,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The port-block log of {{ $labels.instance }} is not getting through"
-          runbook: docs/runbook.md#keelblocklogfailing
+          runbook: docs/operate/runbook.md#keelblocklogfailing
 
       - alert: KeelEtcdUnreachable
         expr: keel_etcd_reachable == 0
@@ -116,7 +116,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd, so a failure now would stall shards"
-          runbook: docs/runbook.md#keeletcdunreachable
+          runbook: docs/operate/runbook.md#keeletcdunreachable
 
       - alert: KeelEtcdFull
         expr: max by (job) (keel_etcd_alarms) > 0
@@ -124,7 +124,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "etcd refuses writes, so a failure now would stall shards"
-          runbook: docs/runbook.md#keeletcdfull
+          runbook: docs/operate/runbook.md#keeletcdfull
 
       - alert: KeelEtcdBehind
         expr: max by (job) (keel_etcd_behind) > 0
@@ -132,7 +132,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "etcd has lost data, and a failure now may stall shards"
-          runbook: docs/runbook.md#keeletcdbehind
+          runbook: docs/operate/runbook.md#keeletcdbehind
 
       - alert: KeelEtcdDamaged
         expr: max by (job) (keel_etcd_unusable_values) > 0
@@ -140,7 +140,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "etcd holds a value that the nodes cannot use"
-          runbook: docs/runbook.md#keeletcddamaged
+          runbook: docs/operate/runbook.md#keeletcddamaged
 
       - alert: KeelOverloaded
         expr: sum by (job, instance)
@@ -150,7 +150,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} drops more than one packet in a thousand because it cannot keep up"
-          runbook: docs/runbook.md#keeloverloaded
+          runbook: docs/operate/runbook.md#keeloverloaded
 
       # Only with three copies. A shard with one has KeelFlowsWithOneCopy.
       - alert: KeelShardsShortOfCopies
@@ -159,7 +159,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Some shards have two copies of three"
-          runbook: docs/runbook.md#keelshardsshortofcopies
+          runbook: docs/operate/runbook.md#keelshardsshortofcopies
 
       - alert: KeelEtcdMemberOut
         expr: max by (job) (keel_etcd_members_out) > 0
@@ -167,14 +167,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A member of etcd is out, so one more failure may stall shards"
-          runbook: docs/runbook.md#keeletcdmemberout
+          runbook: docs/operate/runbook.md#keeletcdmemberout
 
       - alert: KeelFailover
         expr: max by (job) (keel_failovers_total) > max by (job) (min_over_time(keel_failovers_total[10m]))
         labels: {severity: warning}
         annotations:
           summary: "A node failed, and its shards were given to others"
-          runbook: docs/runbook.md#keelfailover
+          runbook: docs/operate/runbook.md#keelfailover
 
       - alert: KeelNodeDown
         expr: up{job=~"keel.*"} == 0
@@ -182,7 +182,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer Prometheus"
-          runbook: docs/runbook.md#keelnodedown
+          runbook: docs/operate/runbook.md#keelnodedown
 
       - alert: KeelNodeIsolated
         expr: keel_peers_in_contact == 0
@@ -190,7 +190,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs, but is in contact with no other node"
-          runbook: docs/runbook.md#keelnodeisolated
+          runbook: docs/operate/runbook.md#keelnodeisolated
 
       - alert: KeelTooFewNodes
         expr: sum by (job) (keel_serving) < 3
@@ -198,7 +198,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Fewer than three nodes serve, so the next failure may stop all forwarding"
-          runbook: docs/runbook.md#keeltoofewnodes
+          runbook: docs/operate/runbook.md#keeltoofewnodes
 
       - alert: KeelBfdDown
         expr: keel_bfd_up == 0 and on (job, instance) keel_serving == 1
@@ -206,7 +206,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "BFD is down between {{ $labels.instance }} and a router"
-          runbook: docs/runbook.md#keelbfddown
+          runbook: docs/operate/runbook.md#keelbfddown
 
       - alert: KeelBadPath
         expr: keel_bad_paths > 0
@@ -214,7 +214,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Datagrams from {{ $labels.from }} to {{ $labels.instance }} are being lost"
-          runbook: docs/runbook.md#keelbadpath
+          runbook: docs/operate/runbook.md#keelbadpath
 
       - alert: KeelAddressFlooded
         expr: sum by (job, address) (keel_address_drops_per_second) >= 10000 or max by (job, address) (keel_address_blackholed) == 1
@@ -222,7 +222,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.address }} is flooded from outside"
-          runbook: docs/runbook.md#keeladdressflooded
+          runbook: docs/operate/runbook.md#keeladdressflooded
 
       - alert: KeelPoolNearlyFull
         expr: max by (job) (keel_pool_fullest_ratio) > 0.85
@@ -230,7 +230,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An external address has given out 85% of its ports"
-          runbook: docs/runbook.md#keelpoolnearlyfull
+          runbook: docs/operate/runbook.md#keelpoolnearlyfull
 
       - alert: KeelTableNearlyFull
         expr: max by (job) (keel_table_fullest_ratio) > 0.85
@@ -238,7 +238,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A shard's table is 85% full"
-          runbook: docs/runbook.md#keeltablenearlyfull
+          runbook: docs/operate/runbook.md#keeltablenearlyfull
 
       - alert: KeelSubscribersNearlyFull
         expr: max by (job) (keel_subscribers_fullest_ratio) > 0.85
@@ -247,7 +247,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "85% of the room for subscribers is used, in the cluster or in one shard"
-          runbook: docs/runbook.md#keelsubscribersnearlyfull
+          runbook: docs/operate/runbook.md#keelsubscribersnearlyfull
 
       - alert: KeelCommitSlow
         expr: histogram_quantile(0.99, rate(keel_commit_latency_seconds_bucket[2m])) > 0.01
@@ -255,7 +255,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Packets on {{ $labels.instance }} wait over 10 ms for their second copy"
-          runbook: docs/runbook.md#keelcommitslow
+          runbook: docs/operate/runbook.md#keelcommitslow
 
       # Any count matters, since one may stand for a whole GRO batch.
       - alert: KeelKernelDrops
@@ -264,7 +264,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The kernel of {{ $labels.instance }} drops packets before Keel can read them"
-          runbook: docs/runbook.md#keelkerneldrops
+          runbook: docs/operate/runbook.md#keelkerneldrops
 
       - alert: KeelNoCapacityForFailure
         expr: max by (job) (keel_load_after_failure_ratio) > 1
@@ -272,7 +272,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "If a node or a zone failed, the rest could not carry the load"
-          runbook: docs/runbook.md#keelnocapacityforfailure
+          runbook: docs/operate/runbook.md#keelnocapacityforfailure
 
       - alert: KeelNoRoomForFailure
         expr: keel_room_shards < keel_shards_to_inherit
@@ -280,7 +280,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "One more failure would not fit in the memory of {{ $labels.instance }}"
-          runbook: docs/runbook.md#keelnoroomforfailure
+          runbook: docs/operate/runbook.md#keelnoroomforfailure
 
       # A rule that drops too much shows first in the new flows. The floors spare a cluster that is nearly idle.
       - alert: KeelTrafficFell
@@ -291,4 +291,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Traffic or new flows are under half of what they were 15 minutes ago"
-          runbook: docs/runbook.md#keeltrafficfell
+          runbook: docs/operate/runbook.md#keeltrafficfell

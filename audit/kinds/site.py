@@ -24,7 +24,7 @@ def prepare_ipv6(lab: Lab) -> None:
 
 
 def add_realms(lab: Lab) -> None:
-    """As docs/realms.md says. Each has a link of its own to the inside host."""
+    """As docs/features/vrfs.md says. Each has a link of its own to the inside host."""
     bird = ""
     for realm, link in zip(REALMS, ("169.254.30", "169.254.31"), strict=True):
         lab.run("irouter", f"""

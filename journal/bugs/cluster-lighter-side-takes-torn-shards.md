@@ -10,7 +10,7 @@ Each side wrote its failovers as soon as it had lost the other, and was weighed 
 
 ## Fix
 
-The lighter side lets the heavier write first (`keel-cluster/src/control/precedence.rs`; [the rule](../../docs/network.md#partitions)). Both have the same map, so each counts the whole shards on either side, and then the copies, and needs no message.
+The lighter side lets the heavier write first (`keel-cluster/src/control/precedence.rs`; [the rule](../../docs/operate/network.md#partitions)). Both have the same map, so each counts the whole shards on either side, and then the copies, and needs no message.
 The lighter waits three heartbeats, or [fewer if those are slow](cluster-head-start-outlasts-patience.md). Only the order in which writes reach etcd matters, so a slow disk does not use that time up. Once it has seen a failover by the other side, it waits 300 ms in all.
 Then it takes what is left, since the others may be dead or without etcd. Waiting for beacons was not chosen: a side with no whole shard sends no claim, and a beacon does not say that its sender can write.
 

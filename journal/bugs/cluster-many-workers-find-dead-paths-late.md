@@ -21,4 +21,4 @@ A heartbeat reports on 48 paths, or on 18 if it carries entries. It goes on from
 ## Cost
 
 Between nodes with over 22 pairs of workers, heartbeats are longer. While one of them is told of the map by heartbeats, its paths' counts come less often. No format changes.
-Over 288 pairs, which takes different numbers of workers, still need more than six heartbeats: [network.md](../../docs/network.md) says so.
+Over 288 pairs, which takes different numbers of workers, still need more than six heartbeats: [network.md](../../docs/operate/network.md) says so.

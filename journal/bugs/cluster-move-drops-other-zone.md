@@ -17,4 +17,4 @@ A backup is no surplus if the shard would be in one zone without it, unless it i
 The shard keeps its extra backup until that node is heard or given up.
 
 ## Independent check
-By reading. It found no move or drain that never ends, and one narrow way to the same bug, which is in [the known defects](../../README.md#known-issues).
+By reading. It found no move or drain that never ends, and one narrow way to the same bug, which is in [the known defects](../../docs/reference/known-issues.md#known-issues).

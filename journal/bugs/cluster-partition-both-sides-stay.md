@@ -12,7 +12,7 @@ One shard within reach was enough for a node to stay in the routes.
 
 This first fix caused [a bug of its own](cluster-survivors-leave-the-routes.md), and was replaced: that file has the present rule and its cost.
 
-Each side weighs its shards against those of the nodes that it has lost, and the lighter leaves (`keel-cluster/src/control/reach.rs`; [the rule](../../docs/network.md#partitions)).
+Each side weighs its shards against those of the nodes that it has lost, and the lighter leaves (`keel-cluster/src/control/reach.rs`; [the rule](../../docs/operate/network.md#partitions)).
 
 "Leave with under half of the shards" would mend the case. But both sides then leave for good whenever the torn shards are not taken over, and so do the survivors of any deaths during an outage of etcd.
 So heartbeats now say how much of etcd their sender reaches. Torn shards count for the other side only if it had all of etcd just before the cut, for this side if it is seen to have etcd, and otherwise for neither.

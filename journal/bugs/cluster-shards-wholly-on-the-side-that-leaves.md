@@ -22,7 +22,7 @@ Take a shard *a* that lies wholly on side A, and a shard *b* wholly on side B. B
 | A is sent *b*'s state | The only way is etcd, where both reach it, which is not made to hold a table of flows. The change of owner must wait for all of it |
 | Shards are placed so that there is no such pair | Any two shards must then share a holder. With two copies, either one node holds every shard, or only three nodes hold any. A cluster would no longer grow with its nodes |
 
-What is left is to change where packets go. The routers can [send each to its owner](../../docs/steering.md), which Keel supports, and then no shard stops. Or the nodes could hand packets off through the routers, as beacons go.
+What is left is to change where packets go. The routers can [send each to its owner](../../docs/start/steering.md), which Keel supports, and then no shard stops. Or the nodes could hand packets off through the routers, as beacons go.
 That would be a second data path, with its own filters, MTU and defence against floods, on links that outsiders reach. It is a new feature, and was not built.
 
 Keel cannot tell where the next cut will fall, but an operator often can: no shard lies wholly in one zone, so none stops when one zone is cut from the rest.

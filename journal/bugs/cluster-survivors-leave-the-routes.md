@@ -12,7 +12,7 @@ A side guessed what the nodes that it had lost were carrying, and silence looks 
 ## Fix
 
 It no longer guesses. A partition does harm only where a router reaches both sides, and that router can carry a message between them. A node that is in the routes sends its lost peers a beacon with the weight of its side,
-and a side that has any shard leaves only while it hears of a heavier one (`keel-cluster/src/control/reach.rs`; [the rule](../../docs/network.md#partitions)). If beacons are lost, both sides stay, as they did before either fix.
+and a side that has any shard leaves only while it hears of a heavier one (`keel-cluster/src/control/reach.rs`; [the rule](../../docs/operate/network.md#partitions)). If beacons are lost, both sides stay, as they did before either fix.
 
 A beacon is a BFD echo that is addressed to the peer and carries the peer's discriminator, which that has told the others in its sealed heartbeats. So no filter had to change, and forging one takes what forging BFD does.
 

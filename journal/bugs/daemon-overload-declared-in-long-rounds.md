@@ -30,6 +30,6 @@ These, in `floods`, were seen to fail without the fix:
 Under a flood of hand-offs the others may wait 10 ms before each cut, where it was the time of 2,048 packets. The tests of floods pass unchanged. Nothing is added for each packet, and no format changed.
 
 A worker whose rounds last over 10 ms with no rest still counts as overloaded. So does, for shedding, one that has been behind with its peers for 200 ms, even if that backlog drains:
-a burst of 100 ms on a load of four fifths lost 11,500 packets so, and one of 80 ms lost none. That rule is older, and [the runbook](../../docs/runbook.md) counts such drops as `shed`.
+a burst of 100 ms on a load of four fifths lost 11,500 packets so, and one of 80 ms lost none. That rule is older, and [the runbook](../../docs/operate/runbook.md) counts such drops as `shed`.
 
 Both have since been mended: [daemon-sheds-what-it-could-carry](daemon-sheds-what-it-could-carry.md).

@@ -10,7 +10,7 @@ The check on sources saw the quoted far end, and never the error's sender. It wa
 
 ## Fix
 
-`sender_of_error` judges the sender of every error, as [docs/addresses.md](../../docs/addresses.md) lists.
+`sender_of_error` judges the sender of every error, as [docs/features/firewall.md](../../docs/features/firewall.md) lists.
 
 To drop every IPv4 error with a subscriber's source would be wrong. Transit networks number their routers from 10.0.0.0/8 and 100.64.0.0/10 too, and path MTU discovery would fail. So a router's advice from such an address still passes.
 

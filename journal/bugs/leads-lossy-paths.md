@@ -37,7 +37,7 @@ These are the longest gaps in the expected failure's eight seeds, in millisecond
 
 None is enough by itself. They were then [tried together](#both-together).
 
-**It is not mended.** `keel status` now warns of such a round trip before any failure, and [the promise](../../docs/guarantees.md#7-takeover) names it.
+**It is not mended.** `keel status` now warns of such a round trip before any failure, and [the promise](../../docs/reference/guarantees.md#7-takeover) names it.
 Each heartbeat gives the least transit of the receiver's probes. The two transits add up to the round trip whatever the clocks say, and leave out the wait for a worker, so overload raises no warning. That costs up to 11 bytes in a heartbeat.
 The tests are `a_round_trip_that_is_too_long_for_the_timeout_is_warned_of` in `keel`, and `the_round_trip_is_measured_whatever_the_clocks_say` in `keel-sim`.
 

@@ -51,7 +51,7 @@ The bench was made to print every packet that was overtaken, even those that it 
 | A kill on the link of 115 Mbit/s | 26,230 | All | 0 |
 | A kill and a restart, with the generator 2.6 s behind | 28 | All | 28 |
 
-So no packet was overtaken but while routes or owners changed, which [the guarantee](../../docs/guarantees.md#4-order) leaves out. The bench excuses a packet only if it was *due* near a change. One that was due earlier, and waited in the generator or in a queue
+So no packet was overtaken but while routes or owners changed, which [the guarantee](../../docs/reference/guarantees.md#4-order) leaves out. The bench excuses a packet only if it was *due* near a change. One that was due earlier, and waited in the generator or in a queue
 until the change, is counted. That fits the two old runs in overload, and two here that were not traced: they counted 38 and 62, each with a failover and the generator seconds behind. The other three old runs had lossy paths or false failovers, and relayed messages: a new detour is a change of route that the bench does not see. That was not reproduced, since a run with a detour counted none.
 The judge was left as it is, because it errs on the strict side.
 

@@ -15,7 +15,7 @@ Pairs of a large and a small packet, 0.3 to 3 ms apart, went through four nodes 
 The machine was busy, so the sender may have fallen short of those rates. No run had a detour, or a long path on which hand-offs linger.
 
 By reading, a flow's packets take one path of first-in, first-out queues for as long as its entry node, its owner and the detour between them stay the same. When one of those changes, a packet on the new path can overtake one on the old,
-which [the guarantee](../../docs/guarantees.md#4-order) does not cover. The bench also takes the order in which its threads report for the order of arrival, so it can count reordering that did not happen when a flow changes its node.
+which [the guarantee](../../docs/reference/guarantees.md#4-order) does not cover. The bench also takes the order in which its threads report for the order of arrival, so it can count reordering that did not happen when a flow changes its node.
 
 ## The other leads
 

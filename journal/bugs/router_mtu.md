@@ -11,7 +11,7 @@ Only BFD watched that link. Its packets are small, and a session ends only when 
 
 ## Fix
 
-One check from end to end (`keel/src/wire/link_check.rs`, and [docs/wires.md](../../docs/wires.md#a-link-that-loses-packets)). At each heartbeat the pulse thread sends a full-size BFD echo and a small one by way of each router.
+One check from end to end (`keel/src/wire/link_check.rs`, and [docs/operate/network.md](../../docs/operate/network.md#a-link-that-loses-packets)). At each heartbeat the pulse thread sends a full-size BFD echo and a small one by way of each router.
 A link that loses far more of the large ones than the better half of the nodes do has its BFD taken down, so that all else is as for a dead link.
 
 - An echo is lost only once a later one is back. There is no timeout, so a stall, a delay or a router that returns none cannot look like loss.

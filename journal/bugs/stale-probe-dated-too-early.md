@@ -21,7 +21,7 @@ While a peer's heartbeats are lost, the drops end 20 ms later if the receiver ha
 A queue holds a peer's datagrams for 300 ms and stays, while the receiver is paused for 300 ms with its clock stopped. Or the receiver runs on, and the queue lets go of all that it holds. Either way it sees a burst of 300 ms' worth of datagrams, and then stamps that are as
 fresh as before the silence. What follows must be dropped in the first, and forwarded in the second. Heartbeats in the same queue would mislead it in the same way.
 
-In the simulator a probe ended the drops wrongly in 97 of the 160 runs with such a pause and no heartbeats. No more packets left late for it than before probes could do that. It has an expected failure, and is in [the known issues](../../README.md#known-issues).
+In the simulator a probe ended the drops wrongly in 97 of the 160 runs with such a pause and no heartbeats. No more packets left late for it than before probes could do that. It has an expected failure, and is in [the known issues](../../docs/reference/known-issues.md#known-issues).
 
 ## Independent check
 **The fix held for a worker that stalls, and was one report short for a whole node.** Stalls are judged by when reports are taken in. If one had already been waiting as the stall began, it took the blame,

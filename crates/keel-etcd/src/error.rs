@@ -22,12 +22,12 @@ pub enum Error {
     /// What answers at this URL is not a member of the same etcd as the others.
     #[error(
         "the member of etcd at {0} belongs to another etcd than most of those listed with it; see \"A member is \
-         out\" in docs/etcd-recovery.md"
+         out\" in docs/operate/etcd-recovery.md"
     )]
     Stray(String),
     /// Each of these etcds answers at some of the cluster's servers.
     #[error(
-        "there is more than one etcd: {}; see \"There are two etcds\" in docs/etcd-recovery.md", .0.join(" and ")
+        "there is more than one etcd: {}; see \"There are two etcds\" in docs/operate/etcd-recovery.md", .0.join(" and ")
     )]
     Several(Vec<String>),
     /// That server has no member at present.
@@ -53,7 +53,7 @@ pub enum Error {
 
 fn describe(mismatch @ FormatMismatch { program, cluster }: FormatMismatch) -> String {
     const MIGRATE: &str = "restart every node with this release, and then run `keel upgrade migrate`, or run that again if it \
-                           was interrupted (see docs/upgrading.md)";
+                           was interrupted (see docs/operate/upgrading.md)";
     let remedy = match cluster.oldest.runtime {
         ..OLDEST_FORMAT => {
             "this release cannot migrate it, so use the same version of Keel as its nodes".to_owned()

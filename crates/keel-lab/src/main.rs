@@ -117,7 +117,7 @@ struct Up {
     /// How many nodes; it takes 3 to survive a failure
     #[arg(long)]
     nodes: usize,
-    /// What the nodes run: nat, load-balancer, or the path of a program of your own (docs/tutorial.md)
+    /// What the nodes run: nat, load-balancer, or the path of a program of your own (docs/dev/tutorial.md)
     #[arg(long, default_value = "nat")]
     function: Function,
     /// The external addresses

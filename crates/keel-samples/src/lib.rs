@@ -26,7 +26,7 @@ pub fn check(name: &str, make: impl Fn(Format) -> String) {
         assert!(
             kept == made,
             "format {format} has changed, from line {} of {file}:\n  was {was}\n  is  {is}\nIf no release has that format \
-             yet, run `make record-formats`. If one has, put the change in a new format: see docs/formats.md",
+             yet, run `make record-formats`. If one has, put the change in a new format: see docs/dev/formats.md",
             same + 1
         );
     }

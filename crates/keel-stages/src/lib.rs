@@ -1,4 +1,4 @@
-//! A timer for developers, which charges a worker's time to the stages of its round. See `docs/stages.md`.
+//! A timer for developers, which charges a worker's time to the stages of its round. See `docs/dev/stages.md`.
 //!
 //! Without the feature `enabled`, which only `make stages` turns on, every call here compiles to nothing.
 

@@ -1,6 +1,6 @@
 //! The version of all that nodes send each other and store: messages, records, etcd's values and files (rule 20).
 //!
-//! `docs/formats.md` says how to add one.
+//! `docs/dev/formats.md` says how to add one.
 
 use std::cell::Cell;
 use std::fmt;
@@ -133,7 +133,7 @@ impl fmt::Display for FormatMismatch {
         let Self { program, cluster } = self;
         let remedy = match program.newest.includes(cluster.newest) {
             true => {
-                "too new: upgrade by one release at a time, each with `keel upgrade finish` (see docs/upgrading.md)"
+                "too new: upgrade by one release at a time, each with `keel upgrade finish` (see docs/operate/upgrading.md)"
             }
             false => "too old: use the release that the cluster's nodes run",
         };

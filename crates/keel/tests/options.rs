@@ -69,7 +69,8 @@ fn a_time_that_is_in_doubt_is_a_wrong_argument() {
 fn every_command_and_option_in_the_pages_on_recovery_exists() {
     let mut seen = 0;
     for page in ["runbook", "upgrading", "etcd-recovery"] {
-        let text = std::fs::read_to_string(format!("../../docs/{page}.md")).unwrap().replace("```", "`");
+        let text =
+            std::fs::read_to_string(format!("../../docs/operate/{page}.md")).unwrap().replace("```", "`");
         for line in text.split('`').skip(1).step_by(2).flat_map(str::lines) {
             let typed = line.split(" #").next().unwrap().trim_start_matches("runuser -u keel -- ");
             let Some((_, words)) =
@@ -82,7 +83,7 @@ fn every_command_and_option_in_the_pages_on_recovery_exists() {
             let is_known =
                 |option| String::from_utf8_lossy(&help.stdout).split_whitespace().any(|it| it == option);
             let mut options = words.split(' ').filter(|it| it.starts_with("--"));
-            assert!(help.status.success() && options.all(is_known), "docs/{page}.md: {line}");
+            assert!(help.status.success() && options.all(is_known), "docs/operate/{page}.md: {line}");
             seen += 1;
         }
     }

@@ -276,7 +276,7 @@ async fn with_no_such_disk_events_are_on_two_servers_and_warned_of_from_the_firs
     let in_other_zone = |cluster: &Cluster| Vec::from_iter((3..8).flat_map(|node| cluster.lines(node)));
     while in_other_zone(&cluster).is_empty() {
         assert!(cluster.warnings(0).contains("does not reach a second zone"));
-        assert!(repaired_at.elapsed() < Duration::from_secs(30), "docs/logging.md allows no longer");
+        assert!(repaired_at.elapsed() < Duration::from_secs(30), "docs/features/logging.md allows no longer");
         assert!(cluster.store(0, 4..=4).await);
     }
     cluster.look(0, &mut scrubber).await;

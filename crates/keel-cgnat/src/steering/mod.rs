@@ -1,7 +1,7 @@
 //! `direct` steering: gives the routers a route to each shard's owner, which saves the hand-off.
 //!
 //! No promise rests on it. A packet that follows a stale route is handed off like any other, and the routers
-//! use a route only while their BFD with its node is up. `docs/steering.md` has their configuration.
+//! use a route only while their BFD with its node is up. `docs/start/steering.md` has their configuration.
 //!
 //! | Packets | Are steered by | Which runs |
 //! |---|---|---|

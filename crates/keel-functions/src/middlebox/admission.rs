@@ -1,7 +1,7 @@
 //! Whether there is room for a flow that the rules allow, such that nobody can take all the room from the others.
 //!
 //! A subscriber's own flows and those that the outside opens to it are counted apart, so nothing that comes from
-//! outside uses up the subscriber's quota or its rate. `docs/limits.md` has the whole picture.
+//! outside uses up the subscriber's quota or its rate. `docs/features/limits.md` has the whole picture.
 
 use std::net::{IpAddr, SocketAddrV4};
 

@@ -1,4 +1,4 @@
-//! Every check on a source or a destination, for every kind of subscriber and every form of packet. docs/addresses.md has the table.
+//! Every check on a source or a destination, for every kind of subscriber and every form of packet. docs/features/firewall.md has the table.
 
 use std::net::IpAddr;
 use std::net::SocketAddr::{self, V4, V6};

@@ -189,7 +189,7 @@ impl Terms {
             || ends.inside.is_ipv4() && self.class(ends).translates && !is_bypassed
     }
 
-    /// Whether `side` may have a new flow with this far end (realms.md, classes.md).
+    /// Whether `side` may have a new flow with this far end (vrfs.md, classes.md).
     pub fn allows_far_end(&self, side: Side, ends: &Ends) -> bool {
         let is_in_realm =
             self.settings.subscribers.realms.iter().any(|it| is_within(&it.prefixes, ends.remote.ip()));

@@ -1,4 +1,4 @@
-//! The routers' part in `direct` steering, as `docs/steering.md` describes it: BGP with each node on the outside,
+//! The routers' part in `direct` steering, as `docs/start/steering.md` describes it: BGP with each node on the outside,
 //! and `keel steer` on the inside. Both go over the cluster network, and so work with any wire.
 
 use std::collections::BTreeMap;

@@ -172,7 +172,7 @@ fn a_second_etcd_is_named() -> Result<()> {
     })
 }
 
-/// As docs/etcd-recovery.md has it, from where the nodes run with an `[etcd]`.
+/// As docs/operate/etcd-recovery.md has it, from where the nodes run with an `[etcd]`.
 #[test]
 fn a_users_own_etcd_is_handed_over_with_no_flow_lost() -> Result<()> {
     let founders = r#"etcd.founders={ n0 = "192.0.2.10", n1 = "192.0.2.11", n2 = "192.0.2.12" }"#;

@@ -1,4 +1,4 @@
-//! The recoveries of `docs/etcd-recovery.md`, with the commands that the page shows, and one after another.
+//! The recoveries of `docs/operate/etcd-recovery.md`, with the commands that the page shows, and one after another.
 
 use std::fs;
 use std::time::Duration;

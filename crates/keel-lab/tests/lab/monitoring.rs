@@ -25,7 +25,7 @@ fn each_alert_is_valid_tested_and_in_the_runbook() -> Result<()> {
     ] {
         run(command("promtool").args(words).arg(monitoring_file(file)))?;
     }
-    let [rules, tests, runbook] = ["alerts.yml", "alerts-test.yml", "../docs/runbook.md"]
+    let [rules, tests, runbook] = ["alerts.yml", "alerts-test.yml", "../docs/operate/runbook.md"]
         .map(|it| fs::read_to_string(monitoring_file(it)));
     let (rules, tests, runbook) = (rules?, tests?, runbook?);
     let alerts: Vec<_> = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();

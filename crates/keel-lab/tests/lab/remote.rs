@@ -1,4 +1,4 @@
-//! `keel-lab bench --at`, set up as `docs/bench.md` says, with a loopback address for each machine.
+//! `keel-lab bench --at`, set up as `docs/dev/bench.md` says, with a loopback address for each machine.
 //!
 //! ```text
 //!  part 0 (127.0.2.1) ──┬── n0, n1, n2, each with etcd (127.0.1.1 to 3)

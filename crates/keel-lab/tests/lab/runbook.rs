@@ -1,4 +1,4 @@
-//! The procedures of `docs/runbook.md`, one after another, with every command that the page shows.
+//! The procedures of `docs/operate/runbook.md`, one after another, with every command that the page shows.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use crate::etcd_forks::open_flows;
 use crate::support::sockets::{UdpFlow, expect_blocked};
 use crate::support::{TestLab, server, subscriber};
 
-const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+const RUNBOOK: &str = include_str!("../../../../docs/operate/runbook.md");
 const QUESTIONS: [&str; 12] = [
     "status",
     "status --all",

@@ -61,7 +61,7 @@ impl Verify {
         ensure!(
             differences.is_empty(),
             "{}. To make a backup's copies anew from their owners, run `keel drain NODE` and then `keel undrain NODE` \
-             for the backup; docs/checking.md says how to tell which copy is wrong",
+             for the backup; docs/operate/troubleshooting.md says how to tell which copy is wrong",
             differences.join("; ")
         );
         let unverified: Vec<_> = verdict.shards_unverified.iter().map(ShardId::to_string).collect();

@@ -253,7 +253,7 @@ impl Config {
              \"etcd with TLS\" in SECURITY.md",
         ), self.fencing.is_none().then_some(
             "no `[fencing]` agent is set, so a shard whose holders all die stays closed until they return or you run \
-             `keel forget`; see docs/fencing.md",
+             `keel forget`; see docs/operate/fencing.md",
         )];
         notes.into_iter().flatten().map(str::to_owned).collect()
     }

@@ -213,19 +213,19 @@ impl Guard {
                 }
                 bail!(
                     "the waiting members' disks are from different etcds; see \"A member cannot use its disk\" in \
-                     docs/etcd-recovery.md"
+                     docs/operate/etcd-recovery.md"
                 )
             }
             Decision::SnapshotsDiffer => bail!("restore the same snapshot on every member, or on none"),
             Decision::WaitForAbsent => bail!(
                 "{} may be alone in knowing etcd's latest writes, and does not answer; start it, or see \"When the guard \
-                 waits for you\" in docs/etcd-recovery.md",
+                 waits for you\" in docs/operate/etcd-recovery.md",
                 names(Presence::Absent)
             ),
             Decision::WaitForTurn => bail!("another member is to start first"),
             Decision::TooManyDisksLost => bail!(
                 "too many members have lost their disks to know etcd's latest writes; see \"When the guard waits for \
-                 you\" in docs/etcd-recovery.md"
+                 you\" in docs/operate/etcd-recovery.md"
             ),
         }
     }

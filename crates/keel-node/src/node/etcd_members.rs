@@ -205,7 +205,7 @@ impl EtcdMembers {
             let warning = |alarm| {
                 format!(
                     "etcd refuses writes with the alarm {alarm}, so a failure now would stall shards; see \"etcd is full\" \
-                     in docs/etcd-recovery.md"
+                     in docs/operate/etcd-recovery.md"
                 )
             };
             let alarms: BTreeSet<_> = alarms.into_iter().map(warning).collect();
@@ -223,7 +223,7 @@ fn judge_start(url: &str, command: &[String]) -> Vec<String> {
     let unguarded = (!is_guarded(command)).then(|| {
         format!(
             "the member of etcd at {url} was started without `keel guard-etcd`, so with an old disk it could take etcd \
-             back in time, and flows with it; start it as docs/deploy.md does"
+             back in time, and flows with it; start it as docs/start/deploy.md does"
         )
     });
     let slow = election_timeout_ms(command).filter(|&ms| ms > LONGEST_ELECTION_TIMEOUT_MS).map(|ms| {

@@ -39,7 +39,7 @@ impl FencingFaults {
     fn note(&self, node: &str, fault: Option<String>) {
         let mut faults = self.0.lock().expect("a panic ends the process");
         let Some(fault) = fault else { return drop(faults.remove(node)) };
-        let warning = format!("fencing does not work for {node}: {fault}; see docs/fencing.md");
+        let warning = format!("fencing does not work for {node}: {fault}; see docs/operate/fencing.md");
         if faults.insert(node.to_owned(), warning.clone()).is_none() {
             warn!("{warning}");
         }

@@ -1,4 +1,4 @@
-//! A whole program from a [`NetworkFunction`](keel_state::NetworkFunction) and one more trait. `docs/tutorial.md` builds one.
+//! A whole program from a [`NetworkFunction`](keel_state::NetworkFunction) and one more trait. `docs/dev/tutorial.md` builds one.
 //!
 //! Its configuration has the runtime's sections, `[flows] max` for the size of its tables, and `[function]` for its own settings.
 

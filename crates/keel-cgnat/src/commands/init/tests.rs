@@ -183,13 +183,13 @@ fn tables_follow_the_timeouts_and_shards_the_size_to_grow_to() {
 
 #[test]
 fn the_manual_shows_what_it_prints() {
-    const MANUAL: &str = include_str!("../../../../../docs/sizing.md");
+    const MANUAL: &str = include_str!("../../../../../docs/start/sizing.md");
     let example = MANUAL.split("```").find_map(|block| block.strip_prefix("\n$ keel init cluster ")).unwrap();
     let example = example.replace("\\\n", "");
     let (flags, shown) = example.split_once("\n...\n").unwrap();
     let init = init("manual", &flags.split_whitespace().collect::<Vec<_>>().join(" "));
     let printed = init.sizing(&init.files().unwrap().1);
-    assert!(printed == shown, "docs/sizing.md should show:\n{printed}");
+    assert!(printed == shown, "docs/start/sizing.md should show:\n{printed}");
 }
 
 #[test]

@@ -148,7 +148,7 @@ impl Judge {
         self.former_forwards.retain(|&(_, free)| now < free);
     }
 
-    /// Nothing becomes of the flows, unless they are judged again (changing.md).
+    /// Nothing becomes of the flows, unless they are judged again (policy.md).
     pub fn apply(&mut self, terms: Terms) {
         let old = std::mem::replace(&mut self.terms, terms);
         self.addresses.extend(self.terms.offered());
@@ -194,7 +194,7 @@ impl Judge {
         }
     }
 
-    /// An address is released once no port on it is in use or rests, and no sooner (changing.md).
+    /// An address is released once no port on it is in use or rests, and no sooner (policy.md).
     pub fn release_all_but(&mut self, draining: &[AddressRange]) {
         let offered = self.terms.offered();
         for address in self.addresses.clone().into_iter().filter(|it| !offered.contains(it)) {

@@ -146,7 +146,7 @@ impl Judge {
         }
     }
 
-    /// Whether a subscriber may be given a new port on an `address` (classes.md, forwards.md, and "The pool" in changing.md).
+    /// Whether a subscriber may be given a new port on an `address` (classes.md, forwards.md, and "The pool" in policy.md).
     pub(super) fn may_be_put_on(&self, ends: &Ends, address: IpAddr) -> bool {
         let (nat, subscriber) = (&self.terms.settings.nat, self.terms.subscriber(ends).unwrap());
         let is_own = |it: &&Forward| it.inside.ip().to_string() == subscriber;

@@ -48,7 +48,7 @@ fn ipv6_settings() -> [String; 3] {
     ]
 }
 
-/// Keel keeps the last eighth of a shard's table, up to 8,192 records, from its busiest subscribers (docs/limits.md).
+/// Keel keeps the last eighth of a shard's table, up to 8,192 records, from its busiest subscribers (docs/features/limits.md).
 fn with_reserve(flows: f64) -> f64 {
     flows + (flows / 7.0).min(8192.0)
 }

@@ -85,7 +85,7 @@ pub struct Options {
     /// What the traffic goes through
     #[arg(long, value_enum, default_value_t = SubjectKind::Keel)]
     pub subject: SubjectKind,
-    /// For --subject other: a shell command that runs the NAT, as in docs/bench.md
+    /// For --subject other: a shell command that runs the NAT, as in docs/dev/bench.md
     #[arg(long, value_name = "COMMAND")]
     pub command: Option<String>,
     /// The generator's threads [default: as many as the workload calls for and the machine has room for]

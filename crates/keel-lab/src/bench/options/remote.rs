@@ -14,7 +14,7 @@ const PARTS_MAX: usize = 254;
 
 /// Where the machines are, and what this one is to do.
 #[derive(Args, Clone, Debug)]
-#[command(next_help_heading = "On separate machines (see docs/bench.md)")]
+#[command(next_help_heading = "On separate machines (see docs/dev/bench.md)")]
 pub struct Remote {
     /// Use the nodes that run at these addresses, and start none
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',')]

@@ -161,7 +161,7 @@ fn lock(nodes: &Mutex<BTreeSet<usize>>) -> MutexGuard<'_, BTreeSet<usize>> {
     nodes.lock().expect("nothing panics under this lock")
 }
 
-/// For `--fault-command`, as `docs/bench.md` lists them.
+/// For `--fault-command`, as `docs/dev/bench.md` lists them.
 fn arguments(blow: Blow) -> String {
     match blow {
         Blow::Kill(node) => format!("kill {node}"),

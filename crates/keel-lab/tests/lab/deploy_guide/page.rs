@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 
-const GUIDE: &str = include_str!("../../../../../docs/deploy.md");
-pub const RECOVERY: &str = include_str!("../../../../../docs/etcd-recovery.md");
-pub const UPGRADING: &str = include_str!("../../../../../docs/upgrading.md");
+const GUIDE: &str = include_str!("../../../../../docs/start/deploy.md");
+pub const RECOVERY: &str = include_str!("../../../../../docs/operate/etcd-recovery.md");
+pub const UPGRADING: &str = include_str!("../../../../../docs/operate/upgrading.md");
 /// All that a block can be "for".
 const CHOICES: [&str; 4] = ["VXLAN", "AF_XDP", "BIRD", "FRR"];
 

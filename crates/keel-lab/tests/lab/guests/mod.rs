@@ -1,7 +1,7 @@
 //! `make test-vm`: the real packages on emulated Debian servers, with their own kernel, systemd, disks and PCI cards.
 //!
 //! A scenario makes a [`Room`], adds any guests and cards, and switches it on. It then changes what it wants of the nodes'
-//! files and the guests, has the rest of `docs/deploy.md` typed, and runs its traffic through its faults.
+//! files and the guests, has the rest of `docs/start/deploy.md` typed, and runs its traffic through its faults.
 
 mod guest;
 mod room;

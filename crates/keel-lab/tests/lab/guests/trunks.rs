@@ -8,8 +8,8 @@ use super::guest::{Card, Guest};
 use super::room::Room;
 use crate::deploy_guide::page::{NODES, commands_in};
 
-const DPDK_PAGE: &str = include_str!("../../../../../docs/dpdk.md");
-const WIRES_PAGE: &str = include_str!("../../../../../docs/wires.md");
+const DPDK_PAGE: &str = include_str!("../../../../../docs/start/dpdk.md");
+const WIRES_PAGE: &str = include_str!("../../../../../docs/start/io-drivers.md");
 const VLANS: [(&str, u16); 2] = [("inside", 100), ("outside", 200)];
 /// The numbers of a node's cards.
 const MEMBERS: [usize; 2] = [2, 3];
@@ -77,7 +77,7 @@ impl Trunks {
         room.run(&["switch"], &format!("until [ $({agreed}) = {count} ]; do sleep 0.2; done"))
     }
 
-    /// Gives its nodes the kernel's bond of `docs/wires.md`.
+    /// Gives its nodes the kernel's bond of `docs/start/io-drivers.md`.
     pub fn use_af_xdp(self, room: &mut Room) -> Result<()> {
         let (nodes, steps) = (&self.on_af_xdp(), String::from_iter(commands_in(WIRES_PAGE)));
         room.run(
@@ -87,7 +87,7 @@ impl Trunks {
         room.configure(nodes, &["wire.inside.interface=bond0", "wire.outside.interface=bond0"])
     }
 
-    /// Follows `docs/dpdk.md` on its nodes.
+    /// Follows `docs/start/dpdk.md` on its nodes.
     pub fn use_dpdk(self, room: &mut Room) -> Result<()> {
         let (nodes, cards) = (self.on_dpdk, MEMBERS.map(Guest::pci_address));
         let steps = commands_in(DPDK_PAGE).next().unwrap_or_default();

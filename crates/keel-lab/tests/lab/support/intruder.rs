@@ -1,6 +1,6 @@
 //! A subscriber, or a host on the Internet, that aims at the tunnels, at BFD and at the nodes.
 //!
-//! The lab and `docs/deploy.md` use the same addresses, so this serves for the routers of both.
+//! The lab and `docs/start/deploy.md` use the same addresses, so this serves for the routers of both.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 

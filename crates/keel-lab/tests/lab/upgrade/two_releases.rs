@@ -79,7 +79,7 @@ fn run(lab: &TestLab, program: &Path, words: &[&str]) -> Result<String> {
     cluster.admin().run(command(program).args(words).env("KEEL_CONFIG", cluster.config_file(0)))
 }
 
-/// As docs/upgrading.md says.
+/// As docs/operate/upgrading.md says.
 fn restart_with(lab: &TestLab, node: usize, program: &Path) -> Result<()> {
     let cluster = lab.cluster();
     cluster.install(node, program)?;

@@ -1,4 +1,4 @@
-//! Why a shard forwards nothing. docs/runbook.md has the remedy for each, under `KeelShardsStalled`.
+//! Why a shard forwards nothing. docs/operate/runbook.md has the remedy for each, under `KeelShardsStalled`.
 
 use strum::IntoStaticStr;
 

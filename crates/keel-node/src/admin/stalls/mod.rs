@@ -34,7 +34,7 @@ pub struct Stalls {
 /// Shards that are stalled for one cause.
 #[derive(Clone, Debug, Serialize)]
 pub struct Stall {
-    /// The kind of cause, as a word that scripts can match. docs/runbook.md lists them.
+    /// The kind of cause, as a word that scripts can match. docs/operate/runbook.md lists them.
     pub cause: &'static str,
     /// The cause in full, naming the nodes.
     pub why: String,

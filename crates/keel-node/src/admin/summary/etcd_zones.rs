@@ -25,7 +25,7 @@ impl Summary {
             ..3 => _ = self.notes.insert(format!("{risk}; it takes a third zone to outlast any one")),
             _ => {
                 let warning =
-                    format!("{risk}; see that a member can run in each zone (docs/etcd-recovery.md)");
+                    format!("{risk}; see that a member can run in each zone (docs/operate/etcd-recovery.md)");
                 self.warnings.push(warning.clone());
                 self.warnings_in_full.push(warning);
             }

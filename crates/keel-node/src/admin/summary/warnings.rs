@@ -32,7 +32,7 @@ impl Answers<'_> {
         warn(
             !refusing.is_empty(),
             format!(
-                "transactions were refused on {refusing}, which is a bug, and some flows may not open or end; report it (docs/runbook.md)"
+                "transactions were refused on {refusing}, which is a bug, and some flows may not open or end; report it (docs/operate/runbook.md)"
             ),
         );
         let up = self.answers.len();
@@ -188,11 +188,11 @@ impl Answers<'_> {
         }
         let warning = |((url, why), nodes): ((_, &Absence), _)| match why {
             Absence::Silent => format!(
-                "the member of etcd at {url} does not answer {}, so one more failure may stall shards; start its server or its service, whose log says what it waits for (docs/etcd-recovery.md)",
+                "the member of etcd at {url} does not answer {}, so one more failure may stall shards; start its server or its service, whose log says what it waits for (docs/operate/etcd-recovery.md)",
                 detail.sorted_list(nodes)
             ),
             Absence::Stray => format!(
-                "the member of etcd at {url} belongs to another etcd than the others, and is ignored; stop it, and start it through `keel guard-etcd`, which makes it join them (docs/etcd-recovery.md)"
+                "the member of etcd at {url} belongs to another etcd than the others, and is ignored; stop it, and start it through `keel guard-etcd`, which makes it join them (docs/operate/etcd-recovery.md)"
             ),
         };
         by_member.into_iter().map(warning).collect()

@@ -306,7 +306,7 @@ impl ChangingPeers {
     }
 }
 
-pub(super) const SEE: &str = "see \"When the guard waits for you\" in docs/etcd-recovery.md";
+pub(super) const SEE: &str = "see \"When the guard waits for you\" in docs/operate/etcd-recovery.md";
 const NEW_SEAT: &str =
     "its disk lacks a removal of another member, so it waits to be removed, and added again as a learner";
 

@@ -1,4 +1,4 @@
-//! The promise of docs/guarantees.md, as bounds on a flow's vitality. It goes by the true history alone, and reads no deadline.
+//! The promise of docs/reference/guarantees.md, as bounds on a flow's vitality. It goes by the true history alone, and reads no deadline.
 //!
 //! A *sure* fault must earn a flow its time back, and a *possible* one may. All times are in milliseconds.
 
