@@ -10,6 +10,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::sys::checked;
 
+const ETHTOOL_GRINGPARAM: u32 = 0x10;
 const ETHTOOL_GSTRINGS: u32 = 0x1b;
 const ETHTOOL_GFLAGS: u32 = 0x25;
 const ETHTOOL_GGRO: u32 = 0x2b;
@@ -68,7 +69,18 @@ impl Interface {
 
     /// Whether the interface of this name merges TCP segments as it receives them, by GRO or LRO.
     pub fn merges_segments(name: &str) -> io::Result<bool> {
-        Ok(ask(name, ETHTOOL_GGRO)? != 0 || ask(name, ETHTOOL_GFLAGS)? & ETH_FLAG_LRO != 0)
+        Ok(ask(name, ETHTOOL_GGRO)? != 0 || Self::has_lro(name)?)
+    }
+
+    /// Whether the card itself merges them.
+    pub fn has_lro(name: &str) -> io::Result<bool> {
+        Ok(ask(name, ETHTOOL_GFLAGS)? & ETH_FLAG_LRO != 0)
+    }
+
+    /// How long each of its receiving rings is, if its driver says.
+    pub fn receive_slots(name: &str) -> Option<usize> {
+        // In `struct ethtool_ringparam`, four maxima come before the four sizes.
+        Some(ethtool(name, &[ETHTOOL_GRINGPARAM], 8).ok()?[5] as usize)
     }
 
     /// Whether it takes VLAN tags off frames as it receives them, and cannot be told not to.

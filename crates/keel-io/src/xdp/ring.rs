@@ -59,6 +59,19 @@ impl<T: Copy, const N: u32> Ring<T, N> {
         (0..count).map(move |at| unsafe { self.entry(first.wrapping_add(at)).read() })
     }
 
+    /// The last so many entries that we have pushed, the oldest first. The kernel leaves them as they are when it pops them.
+    pub fn latest(&self, count: usize) -> impl Iterator<Item = T> {
+        assert!(count <= N as usize, "older ones have been overwritten");
+        let end = self.counter(self.layout.producer).load(Ordering::Relaxed);
+        // SAFETY: only this thread writes entries, and the memory began as zeros.
+        (1..=count as u32).rev().map(move |back| unsafe { self.entry(end.wrapping_sub(back)).read() })
+    }
+
+    /// Whether the driver has stopped looking at it, until a system call tells it to.
+    pub fn needs_wakeup(&self) -> bool {
+        self.counter(self.layout.flags).load(Ordering::Relaxed) & libc::XDP_RING_NEED_WAKEUP != 0
+    }
+
     /// Gives `take` up to `most` entries, and returns how many there were in all.
     pub fn pop(&mut self, most: usize, take: impl FnMut(T)) -> usize {
         let waiting = self.waiting();

@@ -58,6 +58,8 @@ pub struct Sender {
     completed: Ring<u64, SEND_BUFFERS>,
     lent: Lent,
     zero_copy: bool,
+    /// How many of the last frames may not have left, and have not been spoilt. In copy mode there are none.
+    in_flight: usize,
 }
 
 /// Tells another thread when a socket's interface is deleted.
@@ -103,18 +105,22 @@ pub fn open(
 
     (address.sxdp_family, address.sxdp_ifindex) = (libc::AF_XDP as u16, interface.index);
     // With no flag the kernel tries zero copy, and then copy mode.
-    (address.sxdp_queue_id, address.sxdp_flags) = (queue, if zero_copy { 0 } else { libc::XDP_COPY });
+    let mode = if zero_copy { 0 } else { libc::XDP_COPY };
+    // Or a driver whose ring is longer than our buffers can fill would keep trying, and take a whole CPU for that.
+    (address.sxdp_queue_id, address.sxdp_flags) = (queue, mode | libc::XDP_USE_NEED_WAKEUP);
     // SAFETY: the call only reads `address`, which is as long as it is told.
     checked(unsafe {
         libc::bind(socket.as_raw_fd(), (&raw const address).cast(), size_of_val(&address) as u32)
     })?;
     let zero_copy = get::<u32>(&*socket, libc::SOL_XDP, libc::XDP_OPTIONS)? & libc::XDP_OPTIONS_ZEROCOPY != 0;
-    Ok((receiver, Sender { socket, outgoing, completed, lent: Lent::new(pool), zero_copy }))
+    Ok((receiver, Sender { socket, outgoing, completed, lent: Lent::new(pool), zero_copy, in_flight: 0 }))
 }
 
 impl Receiver {
     /// How many frames can wait for it.
     pub const SLOTS: usize = RECEIVED as usize;
+    /// With zero copy, a card's ring of so many slots is always full of buffers.
+    pub const CARD_SLOTS: usize = (RECEIVE_BUFFERS - RECEIVED) as usize;
 
     /// Where its buffers come from.
     pub fn pool(&self) -> &'static Pool {
@@ -131,15 +137,20 @@ impl Receiver {
                 .expect("the kernel keeps a frame within its buffer");
             into.push(frame);
         });
-        self.refill(cache);
+        if self.refill(cache) && self.fill.needs_wakeup() {
+            // SAFETY: there is no buffer. The call only tells the driver to look at the ring.
+            unsafe { libc::recv(self.socket.as_raw_fd(), std::ptr::null_mut(), 0, libc::MSG_DONTWAIT) };
+        }
         waiting
     }
 
-    fn refill(&mut self, cache: &mut Cache) {
+    /// Returns whether the kernel lacked any buffer.
+    fn refill(&mut self, cache: &mut Cache) -> bool {
         let wanted = RECEIVE_BUFFERS as usize - self.lent.count;
         if wanted > 0 {
             self.fill.push(std::iter::from_fn(|| cache.allocate()).take(wanted).map(|it| self.lent.lend(it)));
         }
+        wanted > 0
     }
 
     /// It keeps the socket open.
@@ -172,12 +183,13 @@ impl Sender {
 
     /// Takes from the front of `frames` what one system call can send, and returns how many went. The others that it took are gone.
     pub fn send(&mut self, cache: &mut Cache, frames: &mut Vec<Buffer>) -> usize {
-        self.completed.pop(usize::MAX, |addr| cache.free(self.lent.take_back(addr)));
+        self.reclaim(cache);
         let taken = frames.len().min(BURST);
         let (posted, mut refused) = (taken.min(SEND_BUFFERS as usize - self.lent.count), 0);
         let describe =
             |frame: Buffer| xdp_desc { len: frame.len() as u32, addr: self.lent.lend(frame), options: 0 };
         self.outgoing.push(frames.drain(..taken).take(posted).map(describe));
+        self.in_flight += if self.zero_copy { posted } else { 0 };
         loop {
             let before = self.outgoing.waiting().len();
             // SAFETY: there is no buffer and no address. The call only tells the kernel to look at the ring.
@@ -196,6 +208,30 @@ impl Sender {
             }
         }
         posted.saturating_sub(refused)
+    }
+
+    fn reclaim(&mut self, cache: &mut Cache) {
+        self.completed.pop(usize::MAX, |addr| cache.free(self.lent.take_back(addr)));
+        // With zero copy, buffers come back in the order that they were sent.
+        self.in_flight = self.in_flight.min(self.lent.count);
+    }
+
+    /// How many of the last frames may still be in the socket's ring or the card's, unspoilt.
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    /// Zeroes the Ethernet headers of those, but for the `later` ones, and returns how many. A driver whose link is down
+    /// leaves frames in the ring, and sends them when that returns. With no header they go nowhere.
+    pub fn spoil_all_but(&mut self, cache: &mut Cache, later: usize) -> usize {
+        self.reclaim(cache);
+        let count = self.in_flight.saturating_sub(later);
+        for frame in self.outgoing.latest(self.in_flight).take(count) {
+            let bytes = self.lent.place_of(frame.addr).iter_mut().flat_map(|frame| frame.iter_mut());
+            bytes.take(libc::ETH_HLEN as usize).for_each(|byte| *byte = 0);
+        }
+        self.in_flight -= count;
+        count
     }
 
     /// A frame cannot be taken out of the ring, and would leave whenever the link came back, however stale. In copy mode

@@ -1,6 +1,7 @@
 //! The AF_XDP wire: the faults of `node_faults`, and what only real interfaces have.
 
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -23,6 +24,8 @@ use crate::support::{
 };
 
 const ONE_INTERFACE: &str = "wire.outside.interface=inside";
+/// A packet then leaves from its owner.
+const NO_PARKING: &str = "node.park_from_bytes=65535";
 
 fn up(settings: &[&str]) -> Result<TestLab> {
     TestLab::of(&Spec { wire: Wire::Xdp, ..spec(3, settings)? })
@@ -187,19 +190,35 @@ pub fn expect_nothing_stale_after_a_pause(lab: &TestLab) -> Result<()> {
 /// Rule 10 again: the kernel leaves these frames in the socket's ring, and sends them when the link is back.
 #[test]
 fn what_a_dead_link_did_not_send_never_leaves() -> Result<()> {
-    // With nothing parked, a packet leaves from its owner.
-    let lab = up(&["node.park_from_bytes=65535"])?;
-    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
+    expect_a_dead_link_to_lose_its_frames(&up(&[NO_PARKING])?, "drop_send_failed")
+}
+
+/// A driver with zero copy reads the ring whenever it likes, so a frame can be spoilt only once it is stale.
+#[test]
+fn nor_does_it_with_zero_copy() -> Result<()> {
+    let (folder, usual) = (tempfile::tempdir()?, spec(3, &[NO_PARKING])?);
+    let [library, keel] = ["zero_copy.so", "keel"].map(|name| folder.path().join(name));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/lab/support/zero_copy.c");
+    ensure!(command("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status()?.success());
+    fs::write(&keel, format!("#!/bin/sh\nLD_PRELOAD={library:?} exec {:?} \"$@\"\n", usual.keel))?;
+    fs::set_permissions(&keel, fs::Permissions::from_mode(0o755))?;
+    let lab = TestLab::of(&Spec { wire: Wire::Xdp, keel, ..usual })?;
+    lab.expect_logged(0, "with zero copy")?;
+    expect_a_dead_link_to_lose_its_frames(&lab, "drop_stale_in_ring")
+}
+
+fn expect_a_dead_link_to_lose_its_frames(lab: &TestLab, counter: &str) -> Result<()> {
+    let flow = UdpFlow::open(lab, subscriber(1, 5000), server(1, 70))?;
     let owner = lab.owner_of(flow.inside)?;
     let set_link = |state| lab.cluster().node_namespace(owner).ip(&format!("link set outside {state}"));
     // The owner soon notices. A packet that comes later never meets the link, and rightly leaves by another node.
     wait::until("the dead link to refuse a packet", || {
         while receive(&flow.server, b"stale").is_some() {}
-        let before = lab.counter("drop_send_failed")?;
+        let before = lab.counter(counter)?;
         set_link("down")?;
         flow.client.send_to(b"stale", flow.remote)?;
         wait::sleep(QUIET)?;
-        let after = lab.counter("drop_send_failed");
+        let after = lab.counter(counter);
         set_link("up")?;
         // The ring is read only when its own worker next sends.
         wait::until("the flow to be back with its owner", || {
@@ -299,6 +318,7 @@ fn generic_xdp_stands_in_for_native() -> Result<()> {
             .ip(&format!("link set {} mtu 9000", xdp_port(Side::Inside, node)))?;
         lab.cluster().start_stopped(node)?;
         lab.expect_logged(node, "inside has 4 queues on generic XDP, in copy mode")?;
+        lab.expect_warning(&format!("the driver of n{node}'s inside refuses XDP"))?;
         lab.wait_until_settled()?;
     }
     flow.exchange()?;

@@ -14,12 +14,15 @@ pub(super) enum Fault {
     Unusable(String),
 }
 
+/// The devices whose drivers have refused XDP for the sake of a setting, each with its error.
+static GENERIC: Mutex<BTreeMap<String, String>> = Mutex::new(BTreeMap::new());
+
 fn faults() -> MutexGuard<'static, BTreeMap<String, Fault>> {
     static FAULTS: Mutex<BTreeMap<String, Fault>> = Mutex::new(BTreeMap::new());
     FAULTS.lock().expect("nothing panics under this lock")
 }
 
-/// One for each of this process's devices that is of no use. It takes a lock, and so is not for the control thread.
+/// One for each of this process's devices that is of no use, or is needlessly slow. It takes a lock, and so is not for the control thread.
 pub fn link_warnings(node: &str) -> Vec<String> {
     let warning = |(device, fault): (&String, &Fault)| match fault {
         Fault::Down => {
@@ -30,7 +33,21 @@ pub fn link_warnings(node: &str) -> Vec<String> {
         ),
         Fault::Unusable(why) => format!("{node}'s {device} has been made again, and cannot be used: {why}"),
     };
-    faults().iter().map(warning).collect()
+    let slow = |(device, error)| {
+        format!(
+            "the driver of {node}'s {device} refuses XDP ({error}), so the kernel runs it, which is much slower; lower its \
+             MTU, turn LRO off, or see `dmesg` for the reason, and restart {node}"
+        )
+    };
+    let generic = GENERIC.lock().expect("nothing panics under this lock").clone();
+    faults().iter().map(warning).chain(generic.into_iter().map(slow)).collect()
+}
+
+/// Notes with which error a device's driver has refused XDP, if it has and that can be mended.
+pub(super) fn note_refusal(device: &str, error: Option<String>) {
+    let mut generic = GENERIC.lock().expect("nothing panics under this lock");
+    generic.remove(device);
+    generic.extend(error.map(|error| (device.to_owned(), error)));
 }
 
 /// Logs it if it is news.

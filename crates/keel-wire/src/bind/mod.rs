@@ -45,7 +45,10 @@ pub fn check_interfaces(settings @ Settings { wire, workers, .. }: &Settings) ->
 
 /// What would make interfaces that pass that check slow, with workers on these CPUs.
 pub fn interface_warnings(settings: &Settings, cpus: &[usize]) -> Vec<String> {
-    settings.wire.dpdk.iter().flat_map(|dpdk| dpdk::check(settings, dpdk, cpus)).flatten().collect()
+    match &settings.wire.dpdk {
+        Some(dpdk) => dpdk::check(settings, dpdk, cpus).unwrap_or_default(),
+        None => xdp::warnings(&settings.wire, settings.workers),
+    }
 }
 
 /// The kernel would answer ARP for it too, and draw the packets to itself.

@@ -151,6 +151,12 @@ pub(super) fn check(wire: &Wire, workers: usize) -> Result<()> {
     trunks(wire, workers).map(drop)
 }
 
+/// What would make the devices slow.
+pub(super) fn warnings(wire: &Wire, workers: usize) -> Vec<String> {
+    let devices = trunks(wire, workers).into_iter().flatten().flat_map(|trunk| trunk.devices);
+    devices.flat_map(|name| xdp_device::warnings(&name, wire.zero_copy)).collect()
+}
+
 /// It only reads. With VXLAN there are none.
 fn trunks(wire: &Wire, workers: usize) -> Result<Vec<Trunk>> {
     let mut trunks = Vec::<Trunk>::new();

@@ -12,6 +12,7 @@ use keel_io::xdp::{self, Binding, Interface, MAX_MTU, Mode, Program, Receiver, S
 use keel_memory::{Cache, Pool};
 use tracing::{info, warn};
 
+use super::link_faults;
 use crate::rings::xdp::Queue;
 use crate::rings::{READ, RxQueue};
 
@@ -20,6 +21,8 @@ const BUSY_FOR: Duration = Duration::from_secs(5);
 const TRY_AGAIN: Duration = Duration::from_millis(20);
 /// On one interface: one for each side.
 const MOST_VLANS: usize = 2;
+/// Intel's drivers take XDP only if a frame, with two tags, fits 3 KiB. They then say that they have no XDP at all.
+const NATIVE_MTU: usize = 3046;
 
 pub(super) struct Device {
     pub name: String,
@@ -191,13 +194,40 @@ fn check_card(name: &str, card: Card, wire_mtu: usize, workers: usize) -> Result
     Ok(())
 }
 
+/// What would make the interface of this name slow. It only reads.
+pub(super) fn warnings(name: &str, zero_copy: bool) -> Vec<String> {
+    let (mtu, has_lro) = (Interface::find(name).map_or(0, |it| it.mtu), Interface::has_lro(name));
+    card_warnings(name, mtu, has_lro.unwrap_or(false), Interface::receive_slots(name).filter(|_| zero_copy))
+}
+
+fn card_warnings(name: &str, mtu: usize, has_lro: bool, slots: Option<usize>) -> Vec<String> {
+    const SLOWER: &str = "refuse XDP, and the kernel then runs it, which is much slower";
+    let most = Receiver::CARD_SLOTS;
+    let warnings = [
+        (mtu > NATIVE_MTU).then(|| {
+            format!("{name} has an MTU of {mtu}; above {NATIVE_MTU} some drivers {SLOWER}")
+        }),
+        has_lro.then(|| format!("{name} has LRO on, with which drivers {SLOWER}; run `ethtool -K {name} lro off`")),
+        slots.filter(|&slots| slots > most).map(|slots| {
+            format!(
+                "{name} has rings of {slots} slots, which zero copy cannot keep full, so each read may take a system call; \
+                 run `ethtool -G {name} rx {most}`"
+            )
+        }),
+    ];
+    warnings.into_iter().flatten().collect()
+}
+
 fn attach(name: &str, interface: &Interface, program: &mut Program) -> io::Result<Mode> {
     let mut attach = |mode| patiently(|| program.attach(interface, mode)).map(|()| mode);
+    link_faults::note_refusal(name, None);
     attach(Mode::Native).or_else(|error| {
         if is_busy(&error) || error.kind() == ErrorKind::PermissionDenied {
             return Err(error);
         }
         warn!("the driver of {name} refuses XDP ({error}), so the kernel runs it, which is slower");
+        let can_be_mended = error.kind() != ErrorKind::Unsupported || interface.mtu > NATIVE_MTU;
+        link_faults::note_refusal(name, can_be_mended.then(|| error.to_string()));
         attach(Mode::Generic)
     })
 }
@@ -229,6 +259,13 @@ pub(super) fn explain(name: &str, error: io::Error) -> anyhow::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_would_slow_a_card_is_named_with_its_remedy() {
+        assert_eq!(card_warnings("eth1", 3046, false, Some(2048)), [""; 0]);
+        let [mtu, lro, ring] = &card_warnings("eth1", 3047, true, Some(8160))[..] else { panic!() };
+        assert!(mtu.contains("above 3046") && lro.contains("lro off") && ring.contains("-G eth1 rx 2048"));
+    }
 
     #[test]
     fn a_card_that_must_strip_tags_is_refused() {

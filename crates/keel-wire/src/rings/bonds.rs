@@ -93,6 +93,11 @@ impl TxQueue for BondTx {
             .map(|((queue, _), part)| queue.transmit_all(cache, part, stale_at))
             .sum()
     }
+
+    /// Of every member: it is the one that has just lost its link that has stale frames.
+    fn expire(&mut self, cache: &mut Cache) -> usize {
+        self.members.iter_mut().map(|(queue, _)| queue.expire(cache)).sum()
+    }
 }
 
 #[cfg(test)]
@@ -112,6 +117,10 @@ mod tests {
 
         fn transmit(&mut self, _: &mut Cache, burst: &mut Vec<Buffer>, _: Time) -> usize {
             self.1.lock().unwrap().push(burst.remove(0));
+            1
+        }
+
+        fn expire(&mut self, _: &mut Cache) -> usize {
             1
         }
     }
@@ -173,6 +182,13 @@ mod tests {
     fn what_comes_by_a_backup_is_dropped() {
         let [backup, active] = carried([(true, false), (true, true)], None, Time::NEVER);
         assert!(backup.is_empty() && !active.is_empty());
+    }
+
+    #[test]
+    fn stale_frames_are_spoilt_in_members_that_no_longer_send() {
+        let pool = Pool::of_pages(1024).unwrap();
+        let idle = || (Box::new(Loop(pool, Arc::default())) as Box<dyn TxQueue>, Arc::default());
+        assert_eq!(BondTx::new(vec![idle(), idle()]).expire(&mut Cache::new(pool)), 2);
     }
 
     #[test]
