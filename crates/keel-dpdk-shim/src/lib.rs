@@ -11,7 +11,7 @@ unsafe extern "C" {
 
 /// The shim's `struct calls`. The number in the name changes whenever one of its structures does.
 #[unsafe(no_mangle)]
-pub extern "C" fn keel_dpdk_calls_3() -> *const c_void {
+pub extern "C" fn keel_dpdk_calls_4() -> *const c_void {
     &raw const keel_calls
 }
 

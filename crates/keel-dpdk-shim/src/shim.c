@@ -25,6 +25,9 @@
 #define BURST 128
 // Intel's drivers give the card only so many new buffers in one call. To read more at a time would empty its ring.
 #define REFILL 32
+// The longest RSS key of any driver's.
+#define KEY_BYTES 52
+#define HASHED (RTE_ETH_RSS_IP | RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP)
 // How often a bond asks its members for their links. BFD must not notice first, and some cards ask their firmware.
 #define LINK_POLL_MS 5
 // The polls run on a thread of DPDK's, and a driver may fail if one comes while its card is still being set up.
@@ -46,13 +49,15 @@ struct abilities {
     const char *driver;
     int32_t numa_node;
     uint16_t port, queues, most_slots, largest_mtu;
-    bool hashes, verifies_checksums;
+    bool hashes, hashes_one_address, verifies_checksums;
 };
+
+enum fields { ALL_FIELDS, SOURCE_ADDRESS, DESTINATION_ADDRESS };
 
 struct setup {
     struct rte_mempool *mempool;
-    uint16_t queues, hashed_queues, slots, mtu;
-    bool verifies_checksums;
+    uint16_t queues, table_entries, slots, mtu;
+    bool hashes, verifies_checksums;
 };
 
 // Fields that are zero match anything.
@@ -60,7 +65,7 @@ struct rule {
     uint32_t destination;
     uint8_t ipv6_destination[16];
     uint16_t vlan, ether_type, udp_port, queue;
-    bool is_udp;
+    uint8_t protocol;
 };
 
 struct frame {
@@ -191,6 +196,7 @@ static const char *describe(const char *name, struct abilities *abilities) {
     TRY("finding it", rte_eth_dev_get_port_by_name(name, &port));
     TRY("asking its driver", rte_eth_dev_info_get(port, &info));
     uint64_t checksums = RTE_ETH_RX_OFFLOAD_UDP_CKSUM | RTE_ETH_RX_OFFLOAD_TCP_CKSUM;
+    uint64_t one_address = RTE_ETH_RSS_L3_SRC_ONLY | RTE_ETH_RSS_L3_DST_ONLY;
     *abilities = (struct abilities){
         .driver = info.driver_name,
         .numa_node = rte_eth_dev_socket_id(port),
@@ -198,7 +204,8 @@ static const char *describe(const char *name, struct abilities *abilities) {
         .queues = RTE_MIN(info.max_rx_queues, info.max_tx_queues),
         .most_slots = info.rx_desc_lim.nb_max,
         .largest_mtu = RTE_MIN((uint32_t)info.max_mtu, info.max_rx_pktlen - RTE_ETHER_HDR_LEN - RTE_ETHER_CRC_LEN),
-        .hashes = info.flow_type_rss_offloads & (RTE_ETH_RSS_IP | RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP),
+        .hashes = info.flow_type_rss_offloads & HASHED,
+        .hashes_one_address = (info.flow_type_rss_offloads & one_address) == one_address,
         .verifies_checksums = (info.rx_offload_capa & checksums) == checksums,
     };
     return NULL;
@@ -223,15 +230,42 @@ static const char *make_bond(const char *name, bool speaks_lacp, const uint16_t 
     return NULL;
 }
 
-static int hash_over(uint16_t port, uint16_t entries, uint16_t queues) {
+static const char *add_rule(uint16_t port, const struct rte_flow_item *pattern, const struct rte_flow_action *actions) {
+    struct rte_flow_error error = {0};
+    if (rte_flow_create(port, &(struct rte_flow_attr){.ingress = 1}, pattern, actions, &error)) return NULL;
+    return error.message ? error.message : rte_strerror(rte_errno);
+}
+
+static const char *set_hash(uint16_t port, const uint8_t *key, enum fields fields) {
+    struct rte_eth_dev_info info;
+    TRY("asking its driver", rte_eth_dev_info_get(port, &info));
+    if (info.hash_key_size > KEY_BYTES) return "its key is too long";
+    uint8_t copy[KEY_BYTES];
+    uint64_t kinds = info.flow_type_rss_offloads & (fields == ALL_FIELDS ? HASHED : RTE_ETH_RSS_IP);
+    if (fields != ALL_FIELDS) kinds |= fields == SOURCE_ADDRESS ? RTE_ETH_RSS_L3_SRC_ONLY : RTE_ETH_RSS_L3_DST_ONLY;
+    struct rte_eth_rss_conf hash = {.rss_key = memcpy(copy, key, KEY_BYTES), .rss_key_len = info.hash_key_size ?: 40, .rss_hf = kinds};
+    TRY("setting its RSS key", rte_eth_dev_rss_hash_update(port, &hash));
+    return NULL;
+}
+
+static const char *set_table(uint16_t port, const uint16_t *queues, uint16_t entries) {
     struct rte_eth_rss_reta_entry64 table[entries / RTE_ETH_RETA_GROUP_SIZE + 1];
     memset(table, 0, sizeof table);
     for (unsigned entry = 0; entry < entries; entry++) {
         struct rte_eth_rss_reta_entry64 *group = &table[entry / RTE_ETH_RETA_GROUP_SIZE];
         group->mask |= RTE_BIT64(entry % RTE_ETH_RETA_GROUP_SIZE);
-        group->reta[entry % RTE_ETH_RETA_GROUP_SIZE] = entry % queues;
+        group->reta[entry % RTE_ETH_RETA_GROUP_SIZE] = queues[entry];
     }
-    return rte_eth_dev_rss_reta_update(port, table, entries);
+    TRY("setting its RSS table", rte_eth_dev_rss_reta_update(port, table, entries));
+    return NULL;
+}
+
+static const char *hash_like(uint16_t port, const char *frame, const char *mask) {
+    struct rte_flow_item_raw sample = {.length = strlen(frame), .pattern = (const uint8_t *)frame};
+    struct rte_flow_item_raw hashed = {.length = strlen(mask), .pattern = (const uint8_t *)mask};
+    struct rte_flow_item pattern[2] = {{RTE_FLOW_ITEM_TYPE_RAW, &sample, NULL, &hashed}};
+    struct rte_flow_action actions[2] = {{RTE_FLOW_ACTION_TYPE_RSS, &(struct rte_flow_action_rss){0}}};
+    return add_rule(port, pattern, actions);
 }
 
 static const char *open_port(uint16_t port, struct setup *setup) {
@@ -240,14 +274,14 @@ static const char *open_port(uint16_t port, struct setup *setup) {
     struct rte_eth_conf conf = {.rxmode.mtu = setup->mtu};
     if (setup->verifies_checksums) conf.rxmode.offloads = info.rx_offload_capa & RTE_ETH_RX_OFFLOAD_CHECKSUM;
     // Some drivers size their RSS table only once they are configured. Without a table, no queue could be left out.
-    if (setup->hashed_queues && !info.reta_size) {
+    if (setup->hashes && !info.reta_size) {
         TRY("configuring it", rte_eth_dev_configure(port, setup->queues, setup->queues, &conf));
         TRY("asking its driver", rte_eth_dev_info_get(port, &info));
-        if (!info.reta_size) setup->hashed_queues = 0;
     }
-    if (setup->hashed_queues) {
+    setup->table_entries = setup->hashes ? info.reta_size : 0;
+    if (setup->table_entries) {
         conf.rxmode.mq_mode = RTE_ETH_MQ_RX_RSS;
-        conf.rx_adv_conf.rss_conf.rss_hf = info.flow_type_rss_offloads & (RTE_ETH_RSS_IP | RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP);
+        conf.rx_adv_conf.rss_conf.rss_hf = info.flow_type_rss_offloads & HASHED;
     }
     TRY("configuring it", rte_eth_dev_configure(port, setup->queues, setup->queues, &conf));
     uint16_t send_slots = setup->slots;
@@ -263,7 +297,6 @@ static const char *open_port(uint16_t port, struct setup *setup) {
     TRY("starting it", rte_eth_dev_start(port));
     // A bond has now timed its first poll. Any other port refuses this.
     rte_eth_bond_link_monitoring_set(port, LINK_POLL_MS);
-    if (setup->hashed_queues) TRY("setting its RSS table", hash_over(port, info.reta_size, setup->hashed_queues));
     TRY("making it promiscuous", if_supported(rte_eth_promiscuous_enable(port)));
     TRY("letting multicasts in", if_supported(rte_eth_allmulticast_enable(port)));
     return NULL;
@@ -297,12 +330,10 @@ static const char *steer(uint16_t port, const struct rule *rule) {
     if (rule->destination) *++last = (struct rte_flow_item){RTE_FLOW_ITEM_TYPE_IPV4, &ip, NULL, &ip_mask};
     if (is_ipv6) *++last = (struct rte_flow_item){RTE_FLOW_ITEM_TYPE_IPV6, &ipv6, NULL, &ipv6_mask};
     if (rule->udp_port) *++last = (struct rte_flow_item){RTE_FLOW_ITEM_TYPE_UDP, &udp, NULL, &udp_mask};
-    else if (rule->is_udp) *++last = (struct rte_flow_item){.type = RTE_FLOW_ITEM_TYPE_UDP};
+    else if (rule->protocol) (++last)->type = rule->protocol == IPPROTO_TCP ? RTE_FLOW_ITEM_TYPE_TCP : RTE_FLOW_ITEM_TYPE_UDP;
     struct rte_flow_action_queue queue = {rule->queue};
     struct rte_flow_action actions[2] = {{RTE_FLOW_ACTION_TYPE_QUEUE, &queue}};
-    struct rte_flow_error error = {0};
-    if (rte_flow_create(port, &(struct rte_flow_attr){.ingress = 1}, pattern, actions, &error)) return NULL;
-    return error.message ? error.message : rte_strerror(rte_errno);
+    return add_rule(port, pattern, actions);
 }
 
 static bool is_up(uint16_t port) {
@@ -390,6 +421,9 @@ const struct calls {
     typeof(describe) *describe;
     typeof(make_bond) *make_bond;
     typeof(open_port) *open_port;
+    typeof(set_hash) *set_hash;
+    typeof(set_table) *set_table;
+    typeof(hash_like) *hash_like;
     typeof(stop_pauses) *stop_pauses;
     typeof(steer) *steer;
     typeof(is_up) *is_up;
@@ -398,5 +432,6 @@ const struct calls {
     typeof(transmit) *transmit;
     typeof(spoil) *spoil;
 } keel_calls = {
-    start, reserve, fill, describe, make_bond, open_port, stop_pauses, steer, is_up, empty_idle_members, receive, transmit, spoil,
+    start, reserve, fill, describe, make_bond, open_port, set_hash, set_table, hash_like, stop_pauses, steer, is_up,
+    empty_idle_members, receive, transmit, spoil,
 };

@@ -2,27 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use crate::model::{Model, QUEUES_OF_82599};
 use crate::{Device, Environment};
 
 const HUGE_PAGE: usize = 2 << 20;
 /// With these, DPDK shares a card with the kernel, and must not take it away.
 const SHARING_DRIVERS: [&str; 2] = ["mlx5_core", "mlx4_core"];
 const MELLANOX: &str = "0x15b3";
-const INTEL: &str = "0x8086";
-/// The devices of the driver `ice`, which takes no rules and has no RSS without its firmware.
-const ICE: [RangeInclusive<u16>; 8] = [
-    0x124c..=0x124f,
-    0x12d1..=0x12de,
-    0x151d..=0x151d,
-    0x1591..=0x1593,
-    0x1599..=0x159b,
-    0x1888..=0x1888,
-    0x188a..=0x189a,
-    0x579c..=0x579f,
-];
 const ICE_FIRMWARE: [&str; 2] = ["lib/firmware/intel/ice/ddp", "lib/firmware/updates/intel/ice/ddp"];
 /// VFIO takes a group of devices only if each has one of these drivers, or none.
 const HARMLESS_DRIVERS: [&str; 3] = ["vfio-pci", "pci-stub", "pcieport"];
@@ -40,6 +28,17 @@ pub struct Needs {
     pub queues: usize,
     /// The workers' own, if they have any.
     pub cpus: Vec<usize>,
+    /// The devices that will be given flow rules.
+    pub rules: Vec<(Device, Rules)>,
+}
+
+/// What a device's flow rules will match.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rules {
+    /// ARP and IPv4.
+    Ipv4,
+    /// IPv6 too.
+    BothFamilies,
 }
 
 /// Each says what is wrong, and what to do.
@@ -69,6 +68,7 @@ impl Host {
         for device in devices() {
             found.faults.extend(device.is_pci().then(|| self.binding_fault(device.name())).flatten());
             found.faults.extend(arguments_fault(device, needs.queues));
+            self.check_model(device, needs, &mut found);
         }
         if needs.huge_pages {
             self.check_huge_pages(needs, &mut found);
@@ -95,6 +95,37 @@ impl Host {
 
     fn numa_node(&self, device: &Device) -> Option<u32> {
         read(self.card(device.name()).join("numa_node")).parse().ok()
+    }
+
+    fn model(&self, address: &str) -> Model {
+        let [vendor, device] = ["vendor", "device"].map(|file| {
+            u16::from_str_radix(read(self.card(address).join(file)).trim_start_matches("0x"), 16).unwrap_or(0)
+        });
+        Model::of(vendor, device)
+    }
+
+    fn check_model(&self, device: &Device, needs: &Needs, found: &mut Findings) {
+        const REMEDY: &str = "use another card, or set `wire.dpdk.steering = \"none\"`, with which BFD and heartbeats wait behind packets";
+        let (name, model) = (device.name(), self.model(device.name()));
+        let mut rules = needs.rules.iter().filter(|(its, _)| its == device).map(|&(_, rules)| rules);
+        found.faults.extend(match model {
+            Model::Ena => Some(format!(
+                "{name} is Amazon's ENA, which takes no frames for Keel's own Ethernet address; use VXLAN, with `wire.listen`"
+            )),
+            Model::FunctionWithoutRules if rules.next().is_some() => {
+                Some(format!("{name} is a virtual function that takes no flow rules; {REMEDY}"))
+            }
+            Model::I82599 | Model::X550 if rules.any(|it| it == Rules::BothFamilies) => {
+                Some(format!("{name} takes no flow rule for an `ipv6_address`; {REMEDY}"))
+            }
+            _ => None,
+        });
+        if model == Model::I82599 && needs.queues - 1 > QUEUES_OF_82599.into() {
+            found.warnings.push(format!(
+                "{name} spreads packets over {QUEUES_OF_82599} workers at most, which must pass them on to the others; lower \
+                 `node.workers`, or use another card"
+            ));
+        }
     }
 
     fn binding_fault(&self, address: &str) -> Option<String> {
@@ -150,7 +181,7 @@ impl Host {
                 "{address} needs /dev/vfio/{group}, which is not there; /usr/share/keel/dpdk.conf gives it to the service"
             ));
         }
-        self.lacks_firmware(&card).then(|| {
+        self.lacks_firmware(address).then(|| {
             format!(
                 "{address} needs /{}/ice.pkg; install Debian's firmware for Intel's cards",
                 ICE_FIRMWARE[0]
@@ -166,8 +197,7 @@ impl Host {
             || names(card.join("net").join(interface)).iter().any(|name| name.starts_with("upper_"))
     }
 
-    fn lacks_firmware(&self, card: &Path) -> bool {
-        let device = u16::from_str_radix(read(card.join("device")).trim_start_matches("0x"), 16);
+    fn lacks_firmware(&self, address: &str) -> bool {
         let mut files = ICE_FIRMWARE.iter().flat_map(|folder| names(self.root.join(folder)));
         // A file may also be named for one card's serial number, which is not known here.
         let is_package = |name: String| {
@@ -175,9 +205,7 @@ impl Host {
                 .strip_suffix(".pkg")
                 .is_some_and(|it| it == "ice" || it.len() == "ice-".len() + 16)
         };
-        read(card.join("vendor")) == INTEL
-            && device.is_ok_and(|device| ICE.iter().any(|range| range.contains(&device)))
-            && !files.any(is_package)
+        self.model(address) == Model::E810 && !files.any(is_package)
     }
 
     /// Too few free pages are no fault, since it may be this very node that has them.

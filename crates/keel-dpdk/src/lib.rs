@@ -11,14 +11,16 @@ mod device;
 mod eal;
 mod host;
 mod mempool;
+mod model;
 mod port;
 mod queues;
 mod shim;
+mod softwires;
 
 pub use self::device::{Device, Devices};
 pub use self::eal::Environment;
-pub use self::host::{Findings, Host, Needs};
+pub use self::host::{Findings, Host, Needs, Rules};
 pub use self::mempool::Mempool;
-pub use self::port::{Bonding, Match, Port, Setup};
+pub use self::port::{Bonding, Fields, Key, Match, Port, Setup};
 pub use self::queues::{Receiver, Sender};
 pub use self::shim::find_shim;

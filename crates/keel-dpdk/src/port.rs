@@ -9,16 +9,39 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use tracing::{info, warn};
 
+use crate::model::QUEUES_OF_82599;
 use crate::shim::{self, Abilities, Calls, Rule};
-use crate::{Mempool, Receiver, Sender};
+use crate::{Mempool, Receiver, Sender, softwires};
 
 const ARP: u16 = 0x0806;
+const TCP: u8 = 6;
+const UDP: u8 = 17;
+const SLOW_PROTOCOLS: u16 = 0x8809;
+/// With a table of this size, its card is an 82599 or an X540.
+const HASHES_OVER_FEW: (&str, u16) = ("net_ixgbe", 128);
+/// It gives IPv4 in IPv6 no hash unless it is told to.
+const MISSES_SOFTWIRES: &str = "net_ice";
 /// Their rules pass over a VLAN's tag. They refuse one that names it beside an address, or miss frames that have a priority.
 const BLIND_TO_TAGS: [&str; 5] = ["net_bnxt", "net_i40e", "net_iavf", "net_ice", "net_ixgbe"];
 /// It takes a rule that names no protocol to be for all but UDP, TCP and SCTP.
-const FILES_UDP_APART: &str = "net_i40e";
+const FILES_PROTOCOLS_APART: &str = "net_i40e";
 /// If these are asked to verify checksums, their host may leave the checksums out, and the node would forward them so.
 const PARAVIRTUAL: [&str; 4] = ["net_virtio", "net_vhost", "net_vmxnet3", "net_netvsc"];
+
+/// A Toeplitz key. A card whose own is shorter takes the start of it.
+pub type Key = [u8; 52];
+
+/// What RSS hashes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(C)]
+pub enum Fields {
+    /// Both addresses, and the ports of TCP and UDP.
+    All,
+    /// The source address alone.
+    Source,
+    /// The destination address alone.
+    Destination,
+}
 
 /// What a port is opened with.
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +74,8 @@ pub enum Bonding {
 pub enum Match {
     /// All ARP.
     Arp,
+    /// All LACP, which has no hash and is never tagged.
+    Lacp,
     /// All packets for this address.
     Host(IpAddr),
     /// UDP for this address and port.
@@ -61,6 +86,7 @@ impl fmt::Display for Match {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Arp => write!(formatter, "ARP"),
+            Self::Lacp => write!(formatter, "LACP"),
             Self::Host(address) => write!(formatter, "packets to {address}"),
             Self::Udp(address) => write!(formatter, "UDP to {address}"),
         }
@@ -76,6 +102,8 @@ pub struct Port {
     /// Only a bond has any.
     members: Vec<Port>,
     is_open: bool,
+    /// Of its RSS table. It is zero while RSS is off.
+    table_entries: u16,
     /// Those that it has been given. A card may refuse one that it has already.
     rules: Vec<Rule>,
 }
@@ -98,6 +126,7 @@ impl Port {
             abilities,
             members: Vec::new(),
             is_open: false,
+            table_entries: 0,
             rules: Vec::new(),
         })
     }
@@ -153,7 +182,8 @@ impl Port {
         let mut asked = shim::Setup {
             mempool: mempool.raw,
             queues: setup.queues,
-            hashed_queues: if abilities.hashes { setup.hashed_queues } else { 0 },
+            table_entries: 0,
+            hashes: abilities.hashes,
             slots: setup.slots.min(abilities.most_slots),
             mtu: setup.mtu.min(abilities.largest_mtu),
             verifies_checksums: setup.checksum_offload && abilities.verifies_checksums && !is_paravirtual,
@@ -175,7 +205,7 @@ impl Port {
             "{name} ({driver}) has {} queues of {} slots, {} RSS, and {} checksum offload",
             asked.queues,
             asked.slots,
-            if asked.hashed_queues > 0 { "with" } else { "without" },
+            if asked.table_entries > 0 { "with" } else { "without" },
             if asked.verifies_checksums { "with" } else { "without" },
         );
         let queue = |number| {
@@ -186,7 +216,62 @@ impl Port {
                 Sender::new(queue, setup.slots.into()),
             )
         };
-        Ok((0..setup.queues).map(queue).collect())
+        let queues = (0..setup.queues).map(queue).collect();
+        self.table_entries = asked.table_entries;
+        self.set_table(&Vec::from_iter(0..setup.hashed_queues.min(self.most_hashed_queues())))?;
+        Ok(queues)
+    }
+
+    /// How many entries its RSS table has, once it is open. It is zero without RSS.
+    pub fn table_size(&self) -> usize {
+        self.table_entries.into()
+    }
+
+    /// Whether its driver offers other [`Fields`] than all.
+    pub fn hashes_one_address(&self) -> bool {
+        self.abilities.hashes_one_address
+    }
+
+    /// Changes what RSS does, once it is open. [Set the table](Self::set_table) afterwards: mlx5 takes up a key only then.
+    pub fn set_hash(&self, key: &Key, fields: Fields) -> Result<()> {
+        // SAFETY: the call only reads the key.
+        unsafe { (self.calls.set_hash)(self.abilities.port, key, fields) }
+            .into_result()
+            .with_context(|| format!("{} cannot change the hash of {}", self.driver, self.name))
+    }
+
+    /// RSS reaches only the first so many.
+    fn most_hashed_queues(&self) -> u16 {
+        let has_few = self.devices().iter().any(|it| (&*it.driver, self.table_entries) == HASHES_OVER_FEW);
+        if has_few { QUEUES_OF_82599 } else { u16::MAX }
+    }
+
+    /// Fills its RSS table, if it has one, with these queues over and over. One that RSS cannot reach stands for another.
+    pub fn set_table(&self, queues: &[u16]) -> Result<()> {
+        let most = self.most_hashed_queues();
+        let table = Vec::from_iter(queues.iter().cycle().take(self.table_size()).map(|queue| queue % most));
+        if table.is_empty() {
+            return Ok(());
+        }
+        // SAFETY: the call only reads the table, which has so many entries.
+        unsafe { (self.calls.set_table)(self.abilities.port, table.as_ptr(), self.table_entries) }
+            .into_result()
+            .with_context(|| format!("{} cannot spread flows over the queues of {}", self.driver, self.name))
+    }
+
+    /// Has RSS spread DS-Lite's tunnels by their two ends, if it would not anyway. It must be open.
+    pub fn hash_softwires(&self) -> Result<()> {
+        for device in self.devices().iter().filter(|it| it.driver == MISSES_SOFTWIRES) {
+            for [frame, mask] in softwires::samples() {
+                // SAFETY: the call only reads the two strings.
+                unsafe { (self.calls.hash_like)(device.abilities.port, frame.as_ptr(), mask.as_ptr()) }
+                    .into_result()
+                    .with_context(|| {
+                        format!("{} ({}) cannot hash IPv4 in IPv6", device.name, device.driver)
+                    })?;
+            }
+        }
+        Ok(())
     }
 
     /// Has the card put some frames of a VLAN, or untagged ones, on this queue, whatever their hash. It must be open.
@@ -194,16 +279,18 @@ impl Port {
         let drivers = || self.devices().iter().map(|device| device.driver.as_str());
         let vlan =
             vlan.filter(|_| !drivers().all(|it| BLIND_TO_TAGS.iter().any(|prefix| it.starts_with(prefix))));
-        let needs_udp = matches!(frames, Match::Host(to) if !to.is_multicast())
-            && drivers().any(|it| it == FILES_UDP_APART);
+        let needs_protocols = matches!(frames, Match::Host(to) if !to.is_multicast())
+            && drivers().any(|it| it == FILES_PROTOCOLS_APART);
         let rule = Rule { vlan: vlan.unwrap_or(0), queue, ..Rule::default() };
         let rule = match frames {
             Match::Arp => Rule { ether_type: ARP, ..rule },
+            Match::Lacp => Rule { ether_type: SLOW_PROTOCOLS, vlan: 0, ..rule },
             Match::Host(IpAddr::V4(to)) => Rule { destination: to.to_bits(), ..rule },
             Match::Host(IpAddr::V6(to)) => Rule { ipv6_destination: to.octets(), ..rule },
             Match::Udp(to) => Rule { destination: to.ip().to_bits(), udp_port: to.port(), ..rule },
         };
-        for rule in [rule, Rule { is_udp: needs_udp, ..rule }] {
+        let protocols = if needs_protocols { &[0, UDP, TCP][..] } else { &[0] };
+        for rule in protocols.iter().map(|&protocol| Rule { protocol, ..rule }) {
             if !self.rules.contains(&rule) {
                 // SAFETY: the call only reads the rule.
                 unsafe { (self.calls.steer)(self.abilities.port, &rule) }.into_result().with_context(

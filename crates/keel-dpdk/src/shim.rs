@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use libloading::os::unix::{Library, RTLD_GLOBAL, RTLD_NOW};
 
-use crate::Mempool;
+use crate::{Fields, Key, Mempool};
 
 const FILE: &str = "libkeel_dpdk_shim.so";
 /// The most frames that one call moves.
@@ -51,6 +51,7 @@ pub(crate) struct Abilities {
     pub largest_mtu: u16,
     /// It has RSS.
     pub hashes: bool,
+    pub hashes_one_address: bool,
     pub verifies_checksums: bool,
 }
 
@@ -58,11 +59,13 @@ pub(crate) struct Abilities {
 pub(crate) struct Setup {
     pub mempool: RawMempool,
     pub queues: u16,
-    /// RSS uses the first so many, or is off. The shim turns it off if it has no table, and so cannot leave a queue out.
-    pub hashed_queues: u16,
+    /// The shim sets it to the size of the RSS table. Without one, no queue could be left out, so RSS stays off.
+    pub table_entries: u16,
     /// The shim changes it to what the receiving rings have.
     pub slots: u16,
     pub mtu: u16,
+    /// Whether RSS is wanted.
+    pub hashes: bool,
     pub verifies_checksums: bool,
 }
 
@@ -75,8 +78,8 @@ pub(crate) struct Rule {
     pub ether_type: u16,
     pub udp_port: u16,
     pub queue: u16,
-    /// With no `udp_port`, any will do.
-    pub is_udp: bool,
+    /// TCP or UDP, to any port.
+    pub protocol: u8,
 }
 
 #[derive(Clone, Copy)]
@@ -122,6 +125,10 @@ pub(crate) struct Calls {
     pub describe: unsafe extern "C" fn(name: *const c_char, &mut Abilities) -> Text,
     pub make_bond: unsafe extern "C" fn(name: *const c_char, speaks_lacp: bool, *const u16, usize) -> Text,
     pub open_port: unsafe extern "C" fn(port: u16, &mut Setup) -> Text,
+    pub set_hash: unsafe extern "C" fn(port: u16, &Key, Fields) -> Text,
+    pub set_table: unsafe extern "C" fn(port: u16, queues: *const u16, entries: u16) -> Text,
+    /// Has RSS hash some bits of all frames that are of one's kind. Both are in hexadecimal, as `ice` takes them.
+    pub hash_like: unsafe extern "C" fn(port: u16, frame: *const c_char, mask: *const c_char) -> Text,
     pub stop_pauses: unsafe extern "C" fn(port: u16) -> Text,
     pub steer: unsafe extern "C" fn(port: u16, &Rule) -> Text,
     pub is_up: unsafe extern "C" fn(port: u16) -> bool,
@@ -149,7 +156,7 @@ pub(crate) fn load(file: &std::path::Path) -> Result<&'static Calls> {
     // global so that DPDK's drivers find the function that it replaces.
     let loaded = unsafe {
         Library::open(Some(file), RTLD_NOW | RTLD_GLOBAL).and_then(|library| {
-            let calls = library.get::<extern "C" fn() -> *const c_void>(b"keel_dpdk_calls_3")?();
+            let calls = library.get::<extern "C" fn() -> *const c_void>(b"keel_dpdk_calls_4")?();
             library.into_raw();
             Ok(&*calls.cast())
         })

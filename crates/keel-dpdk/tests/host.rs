@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use keel_dpdk::{Findings, Host, Needs};
+use keel_dpdk::{Findings, Host, Needs, Rules};
 use tempfile::TempDir;
 
 const CARD: &str = "sys/bus/pci/devices/0000:3b:00.0";
@@ -21,8 +21,13 @@ struct Server {
 impl Server {
     fn new() -> Self {
         let devices = ["3b:00.0", "3b:00.1"].map(|name| name.parse().unwrap()).to_vec();
-        let needs =
-            Needs { mempools: vec![(devices, 192 << 20)], huge_pages: true, queues: 3, cpus: vec![8, 9] };
+        let needs = Needs {
+            mempools: vec![(devices, 192 << 20)],
+            huge_pages: true,
+            queues: 3,
+            cpus: vec![8, 9],
+            rules: Vec::new(),
+        };
         let server = Self { root: TempDir::new().unwrap(), needs };
         for (card, group) in [(CARD, "7"), (OTHER, "8")] {
             let files =
@@ -212,4 +217,32 @@ fn an_nvidia_card_copies_no_headers_into_its_ring_unless_it_is_told_to() {
     assert_eq!(prepared("3b:00.0"), "0000:3b:00.0,txqs_min_inline=65535");
     assert_eq!(prepared("3b:00.0,txqs_min_inline=8"), "0000:3b:00.0,txqs_min_inline=8");
     assert_eq!(prepared("3b:00.1"), "0000:3b:00.1");
+}
+
+#[test]
+fn what_a_model_of_card_cannot_do_is_foreseen() {
+    let check = |vendor: &str, device: &str, rules: Option<Rules>, workers: usize| {
+        let mut server = Server::new();
+        [("vendor", vendor), ("device", device)].iter().for_each(|(file, id)| server.write(CARD, file, id));
+        server.needs.rules.extend(rules.map(|rules| ("3b:00.0".parse().unwrap(), rules)));
+        server.needs.queues = workers + 1;
+        let Findings { faults, warnings } = server.check();
+        (faults.concat(), warnings.concat())
+    };
+    let ([x520, x550, x710, x710_function], nothing) =
+        (["0x10fb", "0x1563", "0x1572", "0x154c"], Default::default());
+    for card in [x520, x550] {
+        assert!(
+            check("0x8086", card, Some(Rules::BothFamilies), 2)
+                .0
+                .contains("no flow rule for an `ipv6_address`")
+        );
+        assert_eq!(check("0x8086", card, Some(Rules::Ipv4), 16), nothing);
+    }
+    assert!(check("0x8086", x520, None, 17).1.contains("over 16 workers at most"));
+    assert_eq!(check("0x8086", x550, None, 17), nothing);
+    assert_eq!(check("0x8086", x710, Some(Rules::BothFamilies), 17), nothing);
+    assert!(check("0x8086", x710_function, Some(Rules::Ipv4), 2).0.contains("takes no flow rules"));
+    assert_eq!(check("0x8086", x710_function, None, 2), nothing);
+    assert!(check("0x1d0f", "0xec20", None, 2).0.contains("use VXLAN"));
 }

@@ -108,6 +108,7 @@ fn open(Options { card, tester, .. }: &Options, cpus: &[usize]) -> Result<(Queue
     let (huge_pages, bytes) = (devices.iter().any(Device::is_pci), Mempool::bytes(BUFFERS, SETUP.mtu.into()));
     let mempools = devices.iter().map(|device| (vec![device.clone()], bytes)).collect();
     let Findings { faults, warnings } = Host::at("/").check(&Needs {
+        rules: Vec::new(),
         mempools,
         huge_pages,
         queues: SETUP.queues.into(),

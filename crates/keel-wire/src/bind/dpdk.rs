@@ -3,11 +3,14 @@
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use keel_dpdk::{Device, Devices, Environment, Findings, Host, Mempool, Needs, Port, Setup};
+use keel_dpdk::{
+    Bonding, Device, Devices, Environment, Findings, Host, Match, Mempool, Needs, Port, Rules, Setup,
+};
 use keel_io::xdp::Interface;
+use tracing::warn;
 
 use super::dpdk_links;
-use super::group::Group;
+use super::group::{self, Group};
 use crate::rings::{Queues, dpdk};
 use crate::settings::{Dpdk, Settings, Steering};
 
@@ -15,8 +18,15 @@ use crate::settings::{Dpdk, Settings, Steering};
 pub(super) fn check(settings: &Settings, dpdk: &Dpdk, cpus: &[usize]) -> Result<Vec<String>> {
     let mempools: Vec<_> =
         Group::all(settings).map(|group| (devices(&group).cloned().collect(), bytes(&group))).collect();
-    let needs =
-        Needs { mempools, huge_pages: dpdk.huge_pages, queues: settings.workers + 1, cpus: cpus.to_vec() };
+    let mut rules = Vec::new();
+    for interface in
+        Group::all(settings).flat_map(|it| it.interfaces).filter(|_| dpdk.steering == Steering::Rules)
+    {
+        let kind = if has_ipv6(&interface) { Rules::BothFamilies } else { Rules::Ipv4 };
+        rules.extend(interface.dpdk.iter().flat_map(|devices| devices.iter()).map(|it| (it.clone(), kind)));
+    }
+    let (huge_pages, queues) = (dpdk.huge_pages, settings.workers + 1);
+    let needs = Needs { mempools, huge_pages, queues, cpus: cpus.to_vec(), rules };
     let Findings { mut faults, warnings } = Host::at("/").check(&needs);
     faults.extend(keel_dpdk::find_shim().err().map(|error| error.to_string()));
     for group in Group::all(settings) {
@@ -70,7 +80,20 @@ pub(super) fn open(settings: &Settings, dpdk: &Dpdk, group: &Group) -> Result<Ve
     let mut all = Vec::new();
     for (port, interface) in ports.iter_mut().zip(&group.interfaces) {
         all.push(dpdk::queues(port.open(setup, mempool)?));
-        for &(vlan, frames, queue) in interface.steering.iter().filter(|_| dpdk.steering == Steering::Rules) {
+        if has_ipv6(interface)
+            && let Err(error) = port.hash_softwires()
+        {
+            warn!("{error:#}; all of DS-Lite will come to one worker");
+        }
+        // It would go to the first worker, and be lost in a flood there.
+        let lacp = (port.devices().len() > 1 && dpdk.bonding == Bonding::Lacp).then_some((
+            None,
+            Match::Lacp,
+            workers,
+        ));
+        for &(vlan, frames, queue) in
+            interface.steering.iter().chain(&lacp).filter(|_| dpdk.steering == Steering::Rules)
+        {
             port.steer(vlan, frames, queue as u16).map_err(|error| {
                 anyhow!(
                     "{error:#}; use a card that can, or set `wire.dpdk.steering = \"none\"`, with which BFD and heartbeats \
@@ -125,6 +148,13 @@ fn start(settings @ &Settings { workers, .. }: &Settings, dpdk: &Dpdk) -> Result
         }
     }
     Ok(ports)
+}
+
+fn has_ipv6(interface: &group::Interface) -> bool {
+    interface
+        .steering
+        .iter()
+        .any(|(_, frames, _)| matches!(frames, Match::Host(address) if address.is_ipv6()))
 }
 
 fn is_in(group: &Group, port: &Port) -> bool {

@@ -24,13 +24,17 @@ static const struct profile {
     bool refuses_tag_with_ip, refuses_tag_with_type, refuses_ipv6, refuses_queue_0, refuses_rules, keeps_pauses;
     // Its RSS table has no size until it is configured.
     bool sizes_table_late;
+    // It has so many queues in place of four, and RSS reaches so many.
+    uint16_t queues, hashed_queues;
+    // It makes rules for RSS from samples of frames.
+    bool takes_samples;
 } profiles[] = {
     {.driver = "net_card"},
     {.driver = "mlx5_pci", .keeps_pauses = true},
-    {.driver = "net_ice", .refill = 64, .refuses_tag_with_ip = true, .refuses_tag_with_type = true},
+    {.driver = "net_ice", .refill = 64, .refuses_tag_with_ip = true, .refuses_tag_with_type = true, .takes_samples = true},
     {.driver = "net_iavf", .refill = 32, .refuses_tag_with_ip = true, .refuses_tag_with_type = true},
     {.driver = "net_i40e", .refill = 32},
-    {.driver = "net_ixgbe", .refill = 32, .refuses_tag_with_ip = true, .refuses_ipv6 = true},
+    {.driver = "net_ixgbe", .refill = 32, .refuses_tag_with_ip = true, .refuses_ipv6 = true, .queues = 32, .hashed_queues = 16},
     {.driver = "net_bnxt", .refuses_tag_with_ip = true, .refuses_queue_0 = true, .keeps_pauses = true, .sizes_table_late = true},
     {.driver = "net_ena", .refuses_rules = true},
 };
@@ -43,7 +47,9 @@ static const struct profile *profile(void) {
 
 int rte_eth_dev_info_get(uint16_t port, struct rte_eth_dev_info *info) {
     int outcome = REAL(rte_eth_dev_info_get)(port, info);
-    info->max_rx_queues = 4;
+    if (strcmp(info->driver_name, "net_bonding") == 0) return outcome;
+    info->max_rx_queues = profile()->queues ?: 4;
+    info->hash_key_size = 40;
     info->max_mtu = 4000;
     info->max_rx_pktlen = 9000;
     info->driver_name = profile()->driver;
@@ -92,12 +98,17 @@ int rte_eth_tx_queue_setup(uint16_t port, uint16_t queue, uint16_t slots, unsign
 }
 
 int rte_eth_dev_rss_reta_update(uint16_t port, struct rte_eth_rss_reta_entry64 *table, uint16_t entries) {
-    unsigned shares[4] = {0};
-    for (unsigned at = 0; at < entries; at++) shares[table[at / 64].reta[at % 64]] += table[at / 64].mask >> at % 64 & 1;
+    unsigned shares[32] = {0}, reach = profile()->hashed_queues ?: RTE_DIM(shares);
+    for (unsigned at = 0; at < entries; at++) shares[table[at / 64].reta[at % 64] % reach] += table[at / 64].mask >> at % 64 & 1;
     struct rte_eth_conf conf;
     rte_eth_dev_conf_get(port, &conf);
     if (conf.rxmode.mq_mode != RTE_ETH_MQ_RX_RSS || !(conf.rx_adv_conf.rss_conf.rss_hf & RTE_ETH_RSS_IPV4)) return -ENOTSUP;
     NOTE("%u: RSS shares %u %u %u, offloads %#lx\n", port, shares[0], shares[1], shares[2], conf.rxmode.offloads);
+    return 0;
+}
+
+int rte_eth_dev_rss_hash_update(uint16_t port, struct rte_eth_rss_conf *hash) {
+    NOTE("%u: key %.*s for %#lx\n", port, hash->rss_key_len, hash->rss_key, hash->rss_hf);
     return 0;
 }
 
@@ -128,8 +139,19 @@ static bool is_refused(const struct rte_flow_item *item, uint16_t queue) {
            (card->refuses_tag_with_ip && has_tag && has_ip) || (card->refuses_tag_with_type && has_type);
 }
 
+// As `ice_hash_parse_raw_pattern` and `ice_hash_parse_action` read it.
+static struct rte_flow *take_sample(uint16_t port, const struct rte_flow_item *item, const struct rte_flow_action_rss *rss) {
+    const struct rte_flow_item_raw *sample = item->spec, *hashed = item->mask;
+    if (!profile()->takes_samples || rss->level || rss->key_len || rss->queue) return NULL;
+    const char *frame = (const char *)sample->pattern, *mask = (const char *)hashed->pattern;
+    if (strlen(frame) != sample->length || strlen(mask) != sample->length || sample->length > UINT8_MAX) return NULL;
+    NOTE("%u: sample %s %s\n", port, frame, mask);
+    return malloc(1);
+}
+
 struct rte_flow *rte_flow_create(uint16_t port, const struct rte_flow_attr *attr, const struct rte_flow_item item[],
                                  const struct rte_flow_action actions[], struct rte_flow_error *error) {
+    if (item->type == RTE_FLOW_ITEM_TYPE_RAW && actions->type == RTE_FLOW_ACTION_TYPE_RSS) return take_sample(port, item, actions->conf);
     if (!attr->ingress || actions[0].type != RTE_FLOW_ACTION_TYPE_QUEUE || actions[1].type != RTE_FLOW_ACTION_TYPE_END)
         return NULL;
     uint16_t queue = ((const struct rte_flow_action_queue *)actions->conf)->index;
@@ -140,6 +162,7 @@ struct rte_flow *rte_flow_create(uint16_t port, const struct rte_flow_attr *attr
     NOTE("%u:", port);
     for (; item->type != RTE_FLOW_ITEM_TYPE_END; item++) {
         if (item->type == RTE_FLOW_ITEM_TYPE_UDP && !item->spec) NOTE(" UDP");
+        if (item->type == RTE_FLOW_ITEM_TYPE_TCP) NOTE(" TCP");
         if (!item->spec) continue;
         if (item->type == RTE_FLOW_ITEM_TYPE_ETH) NOTE(" type %#x", ntohs(MATCHED(eth, ether_type)));
         if (item->type == RTE_FLOW_ITEM_TYPE_VLAN) NOTE(" VLAN %u", ntohs(MATCHED(vlan, vlan_tci)));
@@ -147,7 +170,9 @@ struct rte_flow *rte_flow_create(uint16_t port, const struct rte_flow_attr *attr
         if (item->type == RTE_FLOW_ITEM_TYPE_IPV4) NOTE(" %s", inet_ntoa((struct in_addr){MATCHED(ipv4, dst_addr)}));
         if (item->type == RTE_FLOW_ITEM_TYPE_IPV6) {
             uint8_t address[16];
-            for (unsigned at = 0; at < 16; at++) address[at] = MATCHED(ipv6, dst_addr[at]);
+            const struct rte_flow_item_ipv6 *spec = item->spec, *mask = item->mask;
+            for (unsigned at = 0; at < 16; at++)
+                address[at] = ((const uint8_t *)&spec->hdr.dst_addr)[at] & ((const uint8_t *)&mask->hdr.dst_addr)[at];
             NOTE(" %s", inet_ntop(AF_INET6, address, (char[64]){0}, 64));
         }
         if (item->type == RTE_FLOW_ITEM_TYPE_UDP) NOTE(" port %u", ntohs(MATCHED(udp, dst_port)));

@@ -231,17 +231,17 @@ fn cards_hash_over_the_workers_alone_and_steer_the_rest() {
         let mut attached = [(); 3].map(|()| server.interface());
         assert!(attached.iter_mut().all(|card| card.queues() == 3 && card.put(2, &transit(0))));
         let expected = "\
-            2: RSS shares 128 0 0, offloads 0xe
             2: pauses off
+            2: RSS shares 128 0 0, offloads 0xe
             2: type 0x806 to queue 2
             2: 10.9.0.1 port 7400 to queue 2
             2: 10.9.0.1 port 7402 to queue 1
-            0: RSS shares 64 64 0, offloads 0xe
             0: pauses off
+            0: RSS shares 64 64 0, offloads 0xe
             0: type 0x806 to queue 2
             0: 10.0.0.2 to queue 2
-            1: RSS shares 64 64 0, offloads 0xe
             1: pauses off
+            1: RSS shares 64 64 0, offloads 0xe
             1: type 0x806 to queue 2
             1: 10.0.1.2 to queue 2
             1: fe80::1:2 to queue 2

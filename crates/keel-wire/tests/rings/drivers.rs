@@ -1,5 +1,7 @@
 //! The DPDK wire on the profile of each common driver.
 
+use etherparse::{Ipv4HeaderSlice, Ipv6HeaderSlice};
+use keel_dpdk::{Environment, Fields, Setup};
 use keel_wire::link::Bound;
 
 use crate::dpdk::{notes, refusal, rig, with_driver};
@@ -65,8 +67,9 @@ macro_rules! profiles {
     )*};
 }
 
-/// Its rules for an address alone miss UDP, and so BFD.
-const OF_I40E: [&str; 5] = ["type 0x806", "10.0.0.2", "10.0.0.2 UDP", "10.0.1.2", "10.0.1.2 UDP"];
+/// Its rules for an address alone miss UDP and TCP, and so BFD and BGP.
+const OF_I40E: [&str; 7] =
+    ["type 0x806", "10.0.0.2", "10.0.0.2 UDP", "10.0.0.2 TCP", "10.0.1.2", "10.0.1.2 UDP", "10.0.1.2 TCP"];
 
 profiles! {
     mlx5_pci: UNTAGGED, ["VLAN 100 type 0x806", "VLAN 100 10.0.0.2", "VLAN 200 type 0x806", "VLAN 200 10.0.1.2"];
@@ -96,5 +99,71 @@ fn ena_is_refused_with_the_reason() {
     with_driver("net_ena", || {
         let error = refusal(&Server::start().dpdk_settings(1, ""));
         assert!(error.contains("(net_ena) cannot steer ARP") && error.contains("steering"), "{error}");
+    });
+}
+
+#[test]
+fn an_82599_spreads_flows_evenly_over_the_queues_that_it_can() {
+    with_driver("net_ixgbe", || {
+        let server = Server::start();
+        let _open = keel_wire::bind(&server.dpdk_settings(17, "")).unwrap();
+        assert!(notes().contains("RSS shares 8 8 8"), "{}", notes());
+    });
+}
+
+#[test]
+fn an_e810_is_told_to_hash_the_ends_of_softwires() {
+    with_driver("net_ice", || {
+        let server = Server::start();
+        let mut settings = server.dpdk_settings(1, "");
+        settings.wire.inside.ipv6_address = "fe80::2".parse().ok();
+        let (_open, mut kinds) = (keel_wire::bind(&settings).unwrap(), Vec::new());
+        for sample in notes().lines().filter_map(|line| line.strip_prefix("0: sample ")?.split_once(' ')) {
+            let [frame, mask] = <[_; 2]>::from(sample).map(|hex| {
+                Vec::from_iter(
+                    (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()),
+                )
+            });
+            let (outer, inner) =
+                (Ipv6HeaderSlice::from_slice(&frame[14..]), Ipv4HeaderSlice::from_slice(&frame[54..]));
+            let (outer, inner) = (outer.unwrap(), inner.unwrap());
+            assert_eq!((&frame[12..14], outer.next_header().0), (&[0x86, 0xdd][..], 4));
+            assert_eq!([outer.payload_length(), inner.total_len()], [frame.len() as u16 - 54; 2]);
+            assert_eq!(mask, [&[0; 22][..], &[0xff; 32], &[0; 40]].concat());
+            kinds.push((inner.protocol().0, inner.more_fragments()));
+        }
+        assert!(
+            [(6, false), (17, false), (1, false), (17, true)].iter().all(|it| kinds.contains(it)),
+            "{kinds:?}"
+        );
+    });
+}
+
+#[test]
+fn lacp_is_kept_apart_from_packets() {
+    with_driver("net_ice", || {
+        let server = Server::start();
+        let mut settings = server.dpdk_settings(1, "");
+        let bond = toml::Value::from(vec![server.device(0), server.device(1)]).try_into().ok();
+        (settings.wire.inside.dpdk, settings.wire.outside.dpdk) = (bond.clone(), bond);
+        let _open = keel_wire::bind(&settings).unwrap();
+        assert!(notes().contains("type 0x8809 to queue 1"), "{}", notes());
+    });
+}
+
+#[test]
+fn a_card_takes_a_key_and_a_new_table() {
+    with_driver("net_card", || {
+        let server = Server::start();
+        let devices = vec![server.device(0).parse().unwrap()];
+        let environment = Environment { devices, ordinary_memory: Some(128 << 20), options: Vec::new() };
+        let mut port = environment.start().unwrap().remove(0);
+        let setup = Setup { queues: 3, hashed_queues: 2, slots: 512, mtu: 1500, checksum_offload: false };
+        let _queues = port.open(setup, port.make_mempool(8192, 1500).unwrap()).unwrap();
+        port.set_hash(&[b'k'; 52], Fields::Source).unwrap();
+        port.set_table(&[1, 0, 1, 1]).unwrap();
+        let wanted =
+            ["shares 64 64 0", "shares 32 96 0", &format!("key {} for 0x8000000000000004\n", "k".repeat(40))];
+        assert!(port.table_size() == 128 && wanted.iter().all(|it| notes().contains(it)), "{}", notes());
     });
 }
