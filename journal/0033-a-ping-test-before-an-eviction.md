@@ -64,7 +64,7 @@ All seeds are fresh, and begin at 2515092743. The code was that of `0ff030b`, on
 |---|---|
 | `keel-sim --bad-path`, 25,000 seeds | 0 |
 | The same with `--nodes 12`, and with `--nodes 24`, 500 seeds each | 0 and 0 |
-| An idle lab of twelve nodes that loses 30% on every path for 10 s, ten times ([how](../docs/operate/network.md#what-you-see)) | 0 |
+| An idle lab of twelve nodes that loses 30% on every path for 10 s, ten times ([how](../docs/dev/paths.md#the-ping-test)) | 0 |
 | `keel-sim`, 25,000 seeds | 7 |
 
 Those seven are not explained here. Seeds 2515093195 and 2515112786 lost a flow, and 2515113231 released a packet early, all under overlapping faults.

@@ -32,7 +32,7 @@ Four smaller changes take waits off the path. A node that has stopped hearing a 
 The wait for a broken link is half a timeout, and was a whole one. And a node that hears nobody asks etcd's leader to leave its server.
 
 ## In the simulator
-`keel-sim --detection` ([how to run it](../docs/operate/timers.md#trying-timers-in-the-simulator)), with seed 0. Each time runs from the fault until the map has been rewritten, in ms. It leaves out BFD, etcd's elections and the first batch, so it is less than an outage.
+`keel-sim --detection` ([how to run it](../docs/dev/timers.md#trying-timers-in-the-simulator)), with seed 0. Each time runs from the fault until the map has been rewritten, in ms. It leaves out BFD, etcd's elections and the first batch, so it is less than an outage.
 The fixed timeouts run on the same code, so 40 ms is the old default but has the four changes above.
 
 | Nodes | `--seconds`, quiet and noisy | `--faults` | Each cell has |

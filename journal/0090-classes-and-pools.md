@@ -48,4 +48,4 @@ Ten thousand rules with three conditions take 900 kB as JSON, and a change must 
 but a restored etcd gives old revisions new meanings. So a policy of over 700 kB is stored compressed.
 
 The index of rules searched six fields in each group of 1,024. Rules are now grouped by which conditions they have and by address, and a summary with a bit for each group comes first.
-The old index was not counted with 10,000 rules. [The manual](../docs/features/classes.md#what-classes-cost) has the figures for the new one.
+The old index was not counted with 10,000 rules. [The manual](../docs/dev/counting.md#what-classes-cost) has the figures for the new one.

@@ -525,7 +525,7 @@ That looks like a want of CPU, at a load of about 100, but was not shown to be. 
 **The first client's G5.** The headers of all TCP segments were captured at both hosts, and what each received was replayed through a receiver of RFC 9293 and 5961. **In all 225 cases the connection was still open at one end.**
 For example, bytes 1 to 1,036 were lost, 1 to 49 were sent in their place, and the RST then had the number 1,037, where its receiver expected 50. A real end challenges that, and this client does not.
 Of the 37,145 connections in those 30 records that had truly ended, two let a packet in, at 2.0 and 2.9 s after the timeout, which the judge allowed since their shards had stood still.
-Each had a retransmission with new data that began before what Keel had seen acknowledged, and a FIN that the client never acknowledged, so [it is not believed](../docs/reference/tcp-verdicts.md#how-a-connection-ends).
+Each had a retransmission with new data that began before what Keel had seen acknowledged, and a FIN that the client never acknowledged, so [it is not believed](../docs/dev/tcp.md#how-a-connection-ends).
 As a control, the present client ran `tight` and `direct` on `3a39c68`, and none got in. In `tight` the capture had 0.2% fewer packets than the record, which was not traced.
 
 ### Outages over 300 ms

@@ -89,5 +89,5 @@ None had a breach, and no flow was out for over 82 ms. Two missed the limit of 1
 sudo keel-lab bench workloads/harborline-failover.toml --nodes 4 --pace 0.6
 ```
 
-[Sizing](../docs/start/sizing.md#sizing) says what to allow on VXLAN and AF_XDP, and [wires](../docs/start/io-drivers.md#what-af_xdp-costs) compares AF_XDP with Linux's own NAT. Those figures are of release 0.1.0 or earlier.
+[Sizing](../docs/start/sizing.md#sizing) says what to allow on VXLAN and AF_XDP, and [wires](../docs/dev/rings.md#what-af_xdp-costs) compares AF_XDP with Linux's own NAT. Those figures are of release 0.1.0 or earlier.
 **The project's number**, the packets a second for each core at the highest load that passes `make number` on memif, has not been measured for this release. Its pace is below 0.9: in one run there, `harborline-failover.toml` missed the limits on p99, loss and refusals.

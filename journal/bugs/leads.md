@@ -30,7 +30,7 @@ These were suspicions with no case, beside [the 77 bugs](../first-cases.md). *By
 | Invalid memif descriptors and chained mbufs are not counted | [Mended](wire-chained-frames-are-not-counted.md), by reading |
 | An AF_XDP interface that is made again, or a bond's new member, is not taken up | [The first was reproduced, and both are open](wire-xdp-keeps-its-first-interfaces.md). A silent form of it was mended |
 | A stranger whose packet had run out of hops got an ICMP error | Not reproduced. On three nodes with address-dependent filtering, only an address that the mapping had called was answered: not another, nor one that tried an unused or an expired port. Whoever the filtering and the rules admit is owed the error (RFC 5508), flow or no flow, and quotas are not asked. The one packet was not traced |
-| After an outage a tunnel was refused because a neighbour held it | No bug, by the manual, and not run again. An outage gives the neighbour's tunnel [its whole timeout again](../../docs/reference/guarantees.md#2-survival), and it [keeps others out](../../docs/features/tunnels.md#one-subscriber-for-each-address-and-far-end) until it has rested. The other 17 packets were never read |
+| After an outage a tunnel was refused because a neighbour held it | No bug, by the manual, and not run again. An outage gives the neighbour's tunnel [its whole timeout again](../../docs/reference/guarantees.md#2-survival), and it [keeps others out](../../docs/features/tunnels.md#one-subscriber-for-each-address-and-remote-endpoint) until it has rested. The other 17 packets were never read |
 | A listing fails if a table resizes under it | [Mended earlier](shrink-hides-flows-from-a-walk.md#later-the-listing-no-longer-fails). On an owner of 0.2.0 it still fails and says so, which is no wrong answer |
 | A flow's packets leave out of order with parking, or as an exit changes | No promise is broken. [The fourth](../../docs/reference/guarantees.md#4-order) is about the order in which state changes, and names both cases. By reading, the packets' ways part only after the owner has judged them and its backups have their changes, so none of its verdicts depends on it |
 

@@ -10,7 +10,7 @@ Every accepted packet put off its flow's deadline, from whichever side.
 
 ## Fix
 
-`middlebox/refresh.rs`, with the figures in [docs/features/limits.md](../../docs/features/limits.md#flows-that-only-the-far-end-sends-on). After half a timeout of the subscriber's silence a UDP or ICMP flow is reviewed. Those that
+`middlebox/refresh.rs`, with the figures in [docs/features/limits.md](../../docs/features/limits.md#what-keeps-a-flow-alive). After half a timeout of the subscriber's silence a UDP or ICMP flow is reviewed. Those that
 pass are marked in their record and counted in the derived state, so a new owner judges alike. They may have only a part of the blocks, entries, records and quota, which grows with the logarithm of the flow's rate.
 
 **The weighing.** No packet tells a sweep from a stream that only the far side sends on; only the rate at one port does.

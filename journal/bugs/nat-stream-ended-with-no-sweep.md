@@ -26,7 +26,7 @@ The second counted every miss, and still lost one flow. A split had just dropped
 - A UDP or ICMP packet from outside that has no flow raises three counts. They take 64 kB for each shard and protocol. The instructions were not counted.
 - A far end that knows its flows, and never misses, can keep their blocks at any rate, as it could before the sweep was dealt with.
 - **A slow stream can still be ended with no attack**: if its far end has also sent too late to 16 ports, or some 50,000 misses of others crowd the shard's counts; if its subscriber's quota or the shard's table is short;
-  or if it was opened from outside. [docs/features/limits.md](../../docs/features/limits.md#flows-that-only-the-far-end-sends-on) has the figures.
+  or if it was opened from outside. [docs/features/limits.md](../../docs/features/limits.md#what-keeps-a-flow-alive) has the figures.
 
 ## The first case
 

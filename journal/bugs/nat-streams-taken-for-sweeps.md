@@ -11,7 +11,7 @@ Every one-way flow was presumed to be a sweep's, and exceptions were added one b
 
 ## Fix
 
-The presumption is reversed (`middlebox/refresh.rs`, `misses.rs`; the figures are in [docs/features/limits.md](../../docs/features/limits.md#flows-that-only-the-far-end-sends-on)). A shortage alone ends nothing, and new flows are refused instead.
+The presumption is reversed (`middlebox/refresh.rs`, `misses.rs`; the figures are in [docs/features/limits.md](../../docs/features/limits.md#what-keeps-a-flow-alive)). A shortage alone ends nothing, and new flows are refused instead.
 
 - A flow that its subscriber opened is *suspect* only if its own far end has missed twice as many different ports as it has streams, and at least 63 by default. That holds for every resource.
 - Misses are kept exactly. Only those of far ends that keep flows are noted, and only as many as would convict, so the table bounds their memory.

@@ -8,7 +8,7 @@ A packet's wait was counted from when it reached the receiver's socket. Nothing 
 
 ## Fix
 `keel-cluster/src/paths/overdue.rs`, and `Path::first_fresh` in the worker. Datagrams are numbered, and heartbeats already say how many have been sent. One that was counted a hold ago is stale when it comes, and so is one that was overtaken a hold ago.
-If the heartbeats fall silent together with the path, all its packets are dropped until a heartbeat is in time. The log in such datagrams is still taken. [network.md](../../docs/operate/network.md#packets-that-come-too-late) has the bounds.
+If the heartbeats fall silent together with the path, all its packets are dropped until a heartbeat is in time. The log in such datagrams is still taken. [network.md](../../docs/dev/paths.md#packets-that-come-too-late) has the bounds.
 
 A time in each datagram would be more exact. It would take room from every one, and would drop fresh packets whenever a sender's clock had stood still.
 

@@ -1,4 +1,4 @@
-//! Whether a limit of `docs/features/limits.md` had really been reached when a flow was refused for it.
+//! Whether a limit of `docs/dev/admission.md` had really been reached when a flow was refused for it.
 //!
 //! All is counted from the owner's records at the moment of the refusal, and nothing from the counts that the NAT keeps.
 

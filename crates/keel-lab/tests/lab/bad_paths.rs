@@ -98,7 +98,7 @@ fn every_flow_works_with_three_dead_paths() -> Result<()> {
 }
 
 #[test]
-#[ignore = "twelve nodes need a machine to themselves; docs/operate/network.md says how to run it"]
+#[ignore = "twelve nodes need a machine to themselves; docs/dev/paths.md says how to run it"]
 fn even_loss_among_twelve_nodes_causes_no_failover() -> Result<()> {
     steadily(|| TestLab::exactly(&spec(12, &[])?), lose_evenly)
 }

@@ -1,6 +1,6 @@
 //! The same crafted TCP segments go through Keel and through Linux conntrack, and the verdicts are compared.
 //!
-//! `conntrack/stories.txt` has the segments, and `docs/reference/tcp-verdicts.md` sums up the differences.
+//! `conntrack/stories.txt` has the segments, and `docs/dev/tcp.md` sums up the differences.
 
 mod firewall;
 mod story;

@@ -67,7 +67,7 @@ pub struct Flow {
     /// Its SYN may wait, and it has had no event in the flow log. That is due with the answer.
     awaits_event: bool,
     deadline: f64,
-    /// Until then it may have a connection that may live, besides an open one of its own (tcp-verdicts.md).
+    /// Until then it may have a connection that may live, besides an open one of its own (dev/tcp.md).
     former_until: f64,
     /// Once it has ended: until when its port surely rests, and by when that is surely free of it.
     pub rest: Option<[f64; 2]>,
@@ -86,7 +86,7 @@ pub struct Judge {
     now: f64,
     /// The live ones, and those whose ports may still rest.
     pub flows: Vec<Flow>,
-    /// Those that have just ended here, but may go on with an earlier connection (tcp-verdicts.md). The story ends them.
+    /// Those that have just ended here, but may go on with an earlier connection (dev/tcp.md). The story ends them.
     pub may_go_on: Vec<Ends>,
     /// The external addresses, until they are released.
     pub addresses: BTreeSet<IpAddr>,

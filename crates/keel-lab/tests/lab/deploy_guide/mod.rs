@@ -1,4 +1,4 @@
-//! `docs/start/deploy.md`, followed word for word, with the real package. The guide's last section says what is stood in for.
+//! `docs/start/deploy.md`, followed word for word, with the real package. `docs/dev/evidence.md` says what is stood in for.
 
 pub mod host;
 pub mod page;
