@@ -103,13 +103,25 @@ impl Addresses {
             return Some(bits.wrapping_sub(only.first().to_bits()).into())
                 .filter(|&number| number < self.len);
         }
-        self.search(bits)
+        self.search(bits).map(|(_, number)| number)
     }
 
+    /// Which of the [ranges](Self::ranges) has an address.
+    #[inline(always)]
+    pub fn run_of(&self, address: Ipv4Addr) -> Option<usize> {
+        if let [(only, _)] = &self.runs[..] {
+            return (u64::from(address.to_bits().wrapping_sub(only.first().to_bits())) < self.len)
+                .then_some(0);
+        }
+        self.search(address.to_bits()).map(|(run, _)| run)
+    }
+
+    /// The run and the number.
     #[inline(never)]
-    fn search(&self, bits: u32) -> Option<u64> {
-        let (run, base) = self.runs.get(self.runs.partition_point(|(run, _)| run.last().to_bits() < bits))?;
-        Some(base + u64::from(bits.checked_sub(run.first().to_bits())?))
+    fn search(&self, bits: u32) -> Option<(usize, u64)> {
+        let at = self.runs.partition_point(|(run, _)| run.last().to_bits() < bits);
+        let (run, base) = self.runs.get(at)?;
+        Some((at, base + u64::from(bits.checked_sub(run.first().to_bits())?)))
     }
 
     /// The address with a number below [`len`](Self::len).

@@ -8,6 +8,7 @@ use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
+use crate::plan::MOST_ADDRESSES_IN_LANES;
 use crate::settings::Pin;
 use crate::{
     AddressRange, Bypass, ClassSettings, Filtering, FirewallSettings, Forward, Ipv6Settings, Mapping,
@@ -85,6 +86,9 @@ pub(crate) struct Nat {
     pub pools: Vec<PoolSettings>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exclude: Vec<AddressRange>,
+    /// It never changes, and a cluster from before format 16 lacks it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lanes: bool,
     pub founding_pool: Vec<AddressRange>,
     /// Of every pool. Nothing is ever taken out of this, since flows and the log of blocks may still name it.
     pub added: Vec<(AddressRange, ShardId)>,
@@ -148,6 +152,7 @@ impl Policy {
                 filtering: Some(nat.filtering),
                 pools: nat.pools.clone(),
                 exclude: nat.exclude.clone(),
+                lanes: nat.placement.as_ref().map_or(pool.len() <= MOST_ADDRESSES_IN_LANES, |it| it.lanes),
                 founding_pool,
                 added: Vec::new(),
                 retired: Vec::new(),
@@ -166,6 +171,12 @@ impl Policy {
         self.nat = Nat { founding_pool: pool, pools, exclude, added, retired, released, ..self.nat };
         self.subscribers.classes.clear();
         self.nat.forwards.clear();
+        self
+    }
+
+    /// The same for a cluster that was founded with lanes, or without.
+    pub fn with_lanes(mut self, lanes: bool) -> Self {
+        self.nat.lanes = lanes;
         self
     }
 

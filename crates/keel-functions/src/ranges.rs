@@ -57,6 +57,12 @@ impl AddressRange {
     }
 }
 
+impl From<Ipv4Addr> for AddressRange {
+    fn from(address: Ipv4Addr) -> Self {
+        Self { first: address, last: address }
+    }
+}
+
 impl From<Ipv4Net> for AddressRange {
     fn from(prefix: Ipv4Net) -> Self {
         Self { first: prefix.network(), last: prefix.broadcast() }

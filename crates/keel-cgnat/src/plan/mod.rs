@@ -15,11 +15,11 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use keel_functions::{CollectorProtocol, LogSettings, Occupancy, Plan};
+use anyhow::{Result, bail, ensure};
+use keel_functions::{CollectorProtocol, LogSettings, Occupancy, Placement, Plan};
 use keel_node::config::policy;
 use keel_node::function::{self, Policy};
-use keel_state::{DerivedSize, ShardId};
+use keel_state::{DerivedSize, Format, ShardId};
 use toml::{Table, Value};
 
 pub use self::bgp::Bgp;
@@ -31,6 +31,7 @@ pub(crate) use self::requirements::lacks_of;
 use crate::block_log::{Files, FlowStore, Salvage};
 
 const POOL: &str = "nat.pool";
+const FIRST_WITH_LANES: Format = Format::of_runtime(16);
 const TAKES_REALMS: &str = "wire.inside.realms";
 const OVER_UDP: &str = "`log.protocol` is over UDP, so no node can tell if the collector misses events; \
     use TCP, or watch its sequence numbers and run `keel resend`";
@@ -124,7 +125,7 @@ impl function::Plan for NodePlan {
 
     fn sections(&self) -> Result<Table> {
         let mut settings = self.plan.settings();
-        settings.nat.placement = self.plan.placement();
+        settings.nat.placement = Some(self.plan.placement());
         let mut sections = Table::try_from(settings)?;
         sections.retain(|name, _| self.policy.settings.contains_key(name));
         // TOML cannot add a `[[firewall.rules]]` to `rules = []`.
@@ -184,6 +185,12 @@ impl function::Plan for NodePlan {
             "taking addresses out of `subscribers.prefixes`, `ipv6.prefixes`, a realm or DS-Lite ends their flows, and so does \
              keeping none of `ipv6.nat64.prefixes`; add --rejudge to do that"
         );
+        if let Some(subscriber) = self.plan.moved_subscriber(within(next)) {
+            bail!(
+                "{subscriber} would move to another shard as it gets or loses a fixed address, which ends its flows; add --rejudge \
+                 to do that"
+            );
+        }
         Ok(())
     }
 
@@ -196,13 +203,23 @@ impl function::Plan for NodePlan {
     }
 
     fn founding_settings(&self) -> &[(&str, &str)] {
-        &[(POOL, "change the pool with `keel apply`")]
+        &[(POOL, "change the pool with `keel apply`"), (Placement::LANES, "leave it out")]
+    }
+
+    fn policy_to_found(&self, fixed_settings: Option<&BTreeMap<String, String>>, format: Format) -> Policy {
+        let wanted = self.plan.has_lanes() && format.includes(FIRST_WITH_LANES);
+        let lanes = fixed_settings.map_or(wanted, |it| it.contains_key(Placement::LANES));
+        Policy {
+            settings: Policy::of(&self.plan.policy().clone().with_lanes(lanes)).settings,
+            ..self.policy.clone()
+        }
     }
 
     fn founded_with(&self, fixed_settings: &BTreeMap<String, String>) -> Result<Policy> {
         let ranges = fixed_settings.get(POOL).into_iter().flat_map(|pool| pool.split(", ")).map(str::parse);
         let pool = ranges.collect::<Result<_, _>>().map_err(anyhow::Error::msg)?;
-        Ok(Policy::of(&self.plan.policy().clone().founded_with(pool)))
+        let lanes = fixed_settings.contains_key(Placement::LANES);
+        Ok(Policy::of(&self.plan.policy().clone().founded_with(pool).with_lanes(lanes)))
     }
 
     fn policy_words(&self) -> &'static str {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 use keel_cluster::{Map, Members};
 use keel_etcd::{ClusterSpec, Contents, Etcd, Membership, Tls, Update};
-use keel_functions::Plan;
+use keel_functions::{Placement, Plan};
 use keel_state::Entry;
 use tokio::sync::mpsc;
 use tracing::{info, warn};
@@ -129,7 +129,11 @@ fn plan(spec: &ClusterSpec, subscribers: &[Ipv4Net]) -> Result<(Plan, u16)> {
     let pool = fixed("nat.pool").map_or(Vec::new(), |pool| pool.split(", ").collect());
     let settings = serde_json::json!({
         "subscribers": { "prefixes": subscribers },
-        "nat": { "enabled": fixed("nat.enabled")?.trim_end_matches(WITH_REALMS).parse::<bool>()?, "pool": pool },
+        "nat": {
+            "enabled": fixed("nat.enabled")?.trim_end_matches(WITH_REALMS).parse::<bool>()?,
+            "pool": pool,
+            "placement": { "lanes": spec.settings.contains_key(Placement::LANES) },
+        },
     });
     let shards = fixed("cluster.shards")?.parse()?;
     Ok((Plan::new(serde_json::from_value(settings)?, shards)?, shards))
@@ -182,7 +186,8 @@ mod tests {
         let no_nat = example.replacen("# enabled = true", "enabled = false", 1);
         let realms = example.replacen("\n[wire.inside]", "\n[wire.inside]\nrealms = true", 1);
         assert_ne!(realms, example);
-        for text in [example, &ranges, &no_nat, &realms] {
+        let no_lanes = format!("{example}\n[nat.placement]\nlanes = false");
+        for text in [example, &ranges, &no_nat, &realms, &no_lanes] {
             let config = Config::parse(text, |_| Ok("0".repeat(64).parse()?)).unwrap();
             let (ours, _) = plan(&config.spec(), &["100.64.0.0/10".parse().unwrap()]).unwrap();
             let agree = |low| ours.shard_of_subscriber(low) == config.plan.shard_of_subscriber(low);

@@ -41,9 +41,19 @@ impl Plan {
             Side::Outside => ([flow.remote(), flow.external()], self.inviter_on(flow)),
         };
         !self.has_subscriber_of(flow)
+            || self.has_left_shard_of(flow)
             || flow.nat64().is_some_and(|session| !self.offers_nat64_by(session.prefix))
             || self.check_far_end(side, flow.inside(), flow.remote().address()).is_err()
             || self.admits(side, protocol, ends, inviter, |_| {}).is_err()
+    }
+
+    /// Whether a translated flow's subscriber has since followed a [fixed address](super::ties) to another shard.
+    fn has_left_shard_of<L: Layout>(&self, flow: &Flow<L>) -> bool {
+        let ends = flow.subscriber().ipv4().zip(flow.external().ipv4());
+        ends.is_some_and(|(subscriber, external)| {
+            self.shard_of_external(*external.ip())
+                .is_some_and(|it| it != self.shard_of_subscriber(subscriber))
+        })
     }
 
     /// The inside end of a listed `flow`, if the outside may open a flow on its ports: they are a mapping's, or a forward's that the

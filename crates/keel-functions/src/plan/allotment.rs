@@ -21,26 +21,35 @@ const ADDRESSES_PER_PINNED_SHARD: usize = 2;
 /// So many subscribers in a row are in every shard that more would be in.
 const FULL_TURN: usize = 1 << 16;
 
+/// New addresses go to the shards of their lanes while that leaves `nat.added` no longer than about this. Beyond it they are dealt in
+/// runs, which keep the policy short, and the card's choice of a worker for them is no better than chance.
+const MOST_ADDED_BY_LANE: usize = 8192;
+
 /// The addresses of one pool that each shard has.
 struct Deal<'a> {
     plan: &'a Plan,
     /// Both are by shard.
     had: Vec<usize>,
     gets: Vec<usize>,
-    /// In order.
+    /// In the order in which they are dealt.
     new: Vec<Ipv4Addr>,
     /// How many of those no shard gets yet.
     left: usize,
 }
 
 impl<'a> Deal<'a> {
-    fn new(plan: &'a Plan, pool: &Addresses) -> Self {
+    /// `added` is the length of `nat.added` so far.
+    fn new(plan: &'a Plan, pool: &Addresses, added: usize) -> Self {
         let (mut had, mut new) = (vec![0; plan.sharding.shards()], Vec::new());
         for address in pool.iter() {
             match plan.shard_of_external(address) {
                 Some(shard) => had[shard.index()] += 1,
                 None => new.push(address),
             }
+        }
+        let lanes = plan.nat.as_ref().and_then(|nat| nat.pool.lanes());
+        if let Some(lanes) = lanes.filter(|it| added + (new.len() >> it.block_bits) <= MOST_ADDED_BY_LANE) {
+            new.sort_by_key(|&address| lanes.of(address));
         }
         Self { plan, gets: vec![0; had.len()], had, left: new.len(), new }
     }
@@ -77,7 +86,10 @@ impl<'a> Deal<'a> {
         let mut new = &self.new[..];
         let share = |shard: ShardId| {
             let its_own = new.split_off(..self.gets[shard.index()]).expect("the shares add up");
-            AddressRange::runs(its_own).into_iter().map(move |range| (range, shard))
+            Addresses::union(its_own.iter().map(|&address| address.into()))
+                .to_vec()
+                .into_iter()
+                .map(move |range| (range, shard))
         };
         self.plan.sharding.ids().flat_map(share).collect()
     }
@@ -85,14 +97,52 @@ impl<'a> Deal<'a> {
 
 impl Plan {
     /// This plan's policy, with shards for the new addresses of `nat.pool`, which is to be `default`, and of the other pools.
-    /// Only the `known` subscribers can have flows.
-    pub(super) fn allot(&self, default: &Addresses, known: &Addresses) -> Policy {
+    /// Only the `known` subscribers can have flows, in the shards that `running` gives them.
+    pub(super) fn allot(
+        &self,
+        default: &Addresses,
+        known: &Addresses,
+        running: &Self,
+    ) -> Result<Policy, SettingsError> {
+        let mut policy = self.policy().clone();
+        policy.nat.added.extend(self.allot_tied(running));
+        match policy.nat.added.len() > self.policy().nat.added.len() {
+            true => Ok(self.draft(&policy)?.allot_pools(default, known)),
+            false => Ok(self.allot_pools(default, known)),
+        }
+    }
+
+    /// Shards for the new addresses that subscribers are tied to: that of its subscribers if `running` has them all in one, and
+    /// otherwise as many for each shard.
+    fn allot_tied(&self, running: &Self) -> Vec<(AddressRange, ShardId)> {
+        let mut shards = BTreeMap::new();
+        for (address, subscribers) in self.ties.groups().filter(|it| self.shard_of_external(it.0).is_none()) {
+            let common =
+                shards.entry(address).or_insert(Some(running.shard_of_subscriber(subscribers.first())));
+            common
+                .take_if(|shard| subscribers.addresses().any(|it| running.shard_of_subscriber(it) != *shard));
+        }
+        let mut added = Vec::from_iter(shards.iter().filter_map(|(&it, &shard)| Some((it.into(), shard?))));
+        let others = shards.iter().filter(|(_, shard)| shard.is_none()).map(|(&address, _)| address.into());
+        let mut deal =
+            Deal::new(self, &Addresses::union(others), self.policy().nat.added.len() + added.len());
+        let dealt = self.ties.groups().filter_map(|(address, _)| self.shard_of_external(address));
+        dealt.for_each(|shard| deal.had[shard.index()] += 1);
+        deal.spread(self.sharding.ids());
+        added.extend(deal.finish());
+        added
+    }
+
+    fn allot_pools(&self, default: &Addresses, known: &Addresses) -> Policy {
         let (mut policy, pinned) = (self.policy().clone(), self.pins.subscribers());
-        let mut deal = Deal::new(self, default);
+        // They are in the shards of their addresses, and cannot be pinned to others.
+        let known = &Addresses::union([known.to_vec(), self.ties.subscribers().to_vec()].concat());
+        let mut deal = Deal::new(self, default, policy.nat.added.len());
         deal.spread(self.sharding.ids());
         policy.nat.added.extend(deal.finish());
         for (id, pool) in self.nat.iter().flat_map(|nat| nat.pools.named()) {
-            let (mut deal, members) = (Deal::new(self, &pool.addresses), self.classes.users_of(id));
+            let mut deal = Deal::new(self, &pool.addresses, policy.nat.added.len());
+            let members = self.classes.users_of(id);
             let (newcomers, size) = (members.without(known), pool.addresses.len() as usize);
             let mut pinned_to = BTreeSet::from_iter(self.shards_of(&members.within(&pinned)).into_keys());
             deal.cover(self.shards_of(&members.within(known)).into_keys());
@@ -163,11 +213,14 @@ impl Plan {
 
     /// The shards that have any of these subscribers, each with one of them.
     fn shards_of(&self, subscribers: &Addresses) -> BTreeMap<ShardId, Ipv4Addr> {
-        let pinned =
-            self.pins.ranges().flat_map(|range| Addresses::union([range]).within(subscribers).to_vec());
-        let ranges = subscribers.without(&self.pins.subscribers()).to_vec().into_iter().chain(pinned);
+        let among = |range, subscribers: &Addresses| Addresses::union([range]).within(subscribers).to_vec();
+        let tied =
+            self.ties.groups().filter_map(|(_, group)| Some(among(group, subscribers).first()?.first()));
+        let untied = subscribers.without(&self.ties.subscribers());
+        let pinned = self.pins.ranges().flat_map(|range| among(range, &untied));
+        let ranges = untied.without(&self.pins.subscribers()).to_vec().into_iter().chain(pinned);
         let mut shards = BTreeMap::new();
-        for subscriber in ranges.flat_map(|range| range.addresses().take(FULL_TURN)) {
+        for subscriber in ranges.flat_map(|range| range.addresses().take(FULL_TURN)).chain(tied) {
             shards.entry(self.shard_of_subscriber(subscriber)).or_insert(subscriber);
             if shards.len() == self.sharding.shards() {
                 break;

@@ -7,6 +7,8 @@ use std::time::Duration;
 use keel_state::{ShardId, Side};
 
 use super::check::{self, error};
+use super::founding_pool::FoundingPool;
+use super::lanes::{self, PoolLanes};
 use super::pools::{PoolId, Pools};
 use super::range_map::RangeMap;
 use super::reserved::Reserved;
@@ -18,7 +20,7 @@ use crate::{AddressRange, Bypass, NatSettings, Policy};
 #[derive(Debug)]
 pub(crate) struct NatPlan {
     /// As the cluster was founded.
-    pub pool: Addresses,
+    pub pool: FoundingPool,
     pub pools: Pools,
     /// By address, and then for each shard.
     added: RangeMap<ShardId>,
@@ -69,6 +71,11 @@ impl NatPlan {
             let remedy = format!("shrink it, or raise `cluster.shards` from {shards} to {least_shards}");
             return Err(error("nat.pool", problem, remedy));
         }
+        if policy.nat.lanes && len > lanes::MOST_ADDRESSES {
+            let problem = format!("is true, but `nat.pool` has {len} addresses");
+            let remedy = format!("set it to false, or shrink the pool to {}", lanes::MOST_ADDRESSES);
+            return Err(error("nat.placement.lanes", problem, remedy));
+        }
         let first_port = check::count("nat.first_port", settings.first_port.into(), usize::MAX)?;
         let port_block =
             check::count("nat.port_block", settings.port_block as usize, (1 << 16) - first_port)?;
@@ -95,7 +102,10 @@ impl NatPlan {
             return Err(error("nat.pool", problem, "replace the policy with `keel apply`"));
         }
         Ok(Self {
-            pool,
+            pool: FoundingPool::new(
+                pool,
+                policy.nat.lanes.then(|| PoolLanes::new(len, policy.ipv6.is_some())),
+            ),
             pools: Pools::new(&policy.nat, subscribers)?,
             added: RangeMap::new(added).expect("they were checked with the pool"),
             added_to,
@@ -190,9 +200,11 @@ impl NatPlan {
         &self.added_to[shard.index()]
     }
 
+    /// The shard of an address that the cluster has, or ever had.
     #[inline]
-    pub(super) fn shard_of_added(&self, address: Ipv4Addr) -> Option<ShardId> {
-        self.added.get(address)
+    pub(super) fn shard_of(&self, sharding: &Sharding, address: Ipv4Addr) -> Option<ShardId> {
+        let founding = self.pool.number_of(address).map(|number| sharding.of_address(number));
+        founding.or_else(|| self.added.get(address))
     }
 
     /// The address and the first port of the block that an external port is in.

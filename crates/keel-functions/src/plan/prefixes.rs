@@ -10,10 +10,8 @@ impl Plan {
     /// The fewest prefixes that cover a shard's external addresses and no others. None without NAT.
     pub fn prefixes_of(&self, shard: ShardId) -> Vec<Ipv4Net> {
         let Some(nat) = &self.nat else { return Vec::new() };
-        let numbers = self.sharding.addresses_of(shard);
-        let (first, last) = (nat.pool.get(numbers.start), nat.pool.get(numbers.end - 1));
-        let parts = nat.pool.ranges().map(|range| (range.first().max(first), range.last().min(last)));
-        parts.filter(|(from, to)| from <= to).flat_map(|(from, to)| Ipv4Subnets::new(from, to, 0)).collect()
+        let share = nat.pool.share(self.sharding.addresses_of(shard));
+        share.ranges().flat_map(|run| Ipv4Subnets::new(run.first(), run.last(), 0)).collect()
     }
 
     /// The same, without the addresses that have been released.

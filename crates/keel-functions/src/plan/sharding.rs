@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use keel_state::ShardId;
 
-use crate::SubscriberId;
+use super::lanes;
+use crate::{Realm, SubscriberId};
 
 /// The most addresses in a shard, since a subscriber's entry names its own in two bytes.
 pub(super) const MAX_ADDRESSES: usize = 1 << 16;
@@ -30,15 +31,16 @@ impl Place {
 pub(crate) struct Sharding {
     shards: u64,
     addresses: u64,
-    /// From one subscriber's address to its neighbour's. It visits every address before it repeats.
-    stride: u64,
+    /// Subscribers are put on addresses in the order of their [lanes]. Otherwise they go by the [stride] and the rows.
+    has_lanes: bool,
     /// `shards / addresses` in units of 2^-64, rounded up: near enough to multiply by instead of dividing.
     share: u128,
     /// `1 / addresses` and `stride / addresses` as [places](Place), and the former in units of 2^-32. All are rounded up.
     per_address: u64,
     per_subscriber: u64,
     rows_per_subscriber: u64,
-    /// The address on which each [row](address_for) of subscribers begins.
+    /// The address on which each row of subscribers begins. A row has as many as there are addresses, and covers each once. The rows
+    /// are turned against each other, so that subscribers a fixed distance apart do not all meet on a few addresses.
     rows: Box<[u16]>,
     /// The number of each shard's first address, and last the number of addresses.
     firsts: Box<[u64]>,
@@ -46,7 +48,7 @@ pub(crate) struct Sharding {
 
 impl Sharding {
     /// There must be at least one shard, and an address for each.
-    pub fn new(shards: u16, addresses: u64) -> Self {
+    pub fn new(shards: u16, addresses: u64, has_lanes: bool) -> Self {
         let stride = stride(addresses);
         let share = (u128::from(shards) << 64).div_ceil(addresses.into());
         let firsts =
@@ -56,7 +58,7 @@ impl Sharding {
         Self {
             shards: shards.into(),
             addresses,
-            stride,
+            has_lanes,
             share,
             per_address: Place::of(1, addresses).0,
             per_subscriber: Place::of(stride, addresses).0,
@@ -70,16 +72,41 @@ impl Sharding {
         self.shards as usize
     }
 
+    pub fn has_lanes(&self) -> bool {
+        self.has_lanes
+    }
+
+    pub fn addresses(&self) -> u64 {
+        self.addresses
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = ShardId> + use<> {
         (0..self.shards as u16).map(ShardId)
     }
 
     #[inline]
     pub fn of_subscriber(&self, subscriber: Ipv4Addr) -> ShardId {
-        self.at(self.place_of_subscriber(subscriber.to_bits() as u16))
+        self.of_address(self.address_of(subscriber.to_bits() as u16))
     }
 
-    /// That of [`address_for`] a subscriber's low 16 bits. Only those count, so that a router can steer with one mask and one look-up.
+    /// The number of the address for a subscriber's low 16 bits.
+    #[inline]
+    fn address_of(&self, low: u16) -> u64 {
+        match self.has_lanes {
+            true => self.address_in(lanes::of_subscriber(low), (low >> 8) as u8),
+            false => {
+                ((u128::from(self.place_of_subscriber(low).0) * u128::from(self.addresses)) >> 64) as u64
+            }
+        }
+    }
+
+    /// The number of an address in a lane's stretch of the pool. Subscribers of one lane differ in their `row`.
+    #[inline(always)]
+    fn address_in(&self, lane: u8, row: u8) -> u64 {
+        (u64::from(u16::from_be_bytes([lane, row.reverse_bits()])) * self.addresses) >> 16
+    }
+
+    /// Without lanes, that of the address for a subscriber's low 16 bits. Only those count, so that a router can steer with one mask and one look-up.
     /// Here such a table would miss the cache.
     #[inline(always)]
     pub fn place_of_subscriber(&self, low: u16) -> Place {
@@ -104,11 +131,22 @@ impl Sharding {
         ShardId(((u128::from(place) * u128::from(self.shards)) >> 64) as u16)
     }
 
-    /// The same for an IPv6 prefix. It is hashed, since no 16 of its bits are sure to differ between subscribers.
+    /// The shard of an IPv6 prefix of `length` bits, or of a realm's subscriber. Whatever its lane leaves open is hashed, since no 16
+    /// of its bits are sure to differ between subscribers.
     #[inline(always)]
-    pub fn of_prefix(&self, subscriber: SubscriberId) -> ShardId {
+    pub fn of_prefix(&self, subscriber: SubscriberId, length: u8) -> ShardId {
         let round = |value: u64| (value ^ value >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        self.at(self.place_of_subscriber((round(round(subscriber.to_bits())) >> 48) as u16))
+        let hash = (round(round(subscriber.to_bits())) >> 48) as u16;
+        if !self.has_lanes {
+            return self.at(self.place_of_subscriber(hash));
+        }
+        let lane = match subscriber.to_bits() {
+            // No card hashes a VLAN.
+            stand_in if stand_in >> 32 <= Realm::HIGHEST.into() => lanes::of_subscriber(stand_in as u16),
+            _ if length < lanes::SHORTEST_PREFIX => (hash >> 8) as u8,
+            _ => lanes::of_prefix(subscriber, length),
+        };
+        self.of_address(self.address_in(lane, hash as u8))
     }
 
     /// The shard that has the pool's address of this number.
@@ -140,23 +178,16 @@ impl Sharding {
 
     /// Which of its shard's addresses a subscriber starts on, counting from the shard's first.
     pub fn home(&self, subscriber: Ipv4Addr) -> usize {
-        let Range { start, end } = self.addresses_of(self.of_subscriber(subscriber));
-        let (high, low) = (subscriber.to_bits() >> 16, subscriber.to_bits() as u16);
-        ((address_for(low, self.stride, self.addresses) - start + scatter(high.into())) % (end - start))
-            as usize
+        let (high, number) = (subscriber.to_bits() >> 16, self.address_of(subscriber.to_bits() as u16));
+        let Range { start, end } = self.addresses_of(self.of_address(number));
+        ((number - start + scatter(high.into())) % (end - start)) as usize
     }
 }
 
+/// From one subscriber's address to its neighbour's. It visits every address before it repeats.
 fn stride(addresses: u64) -> u64 {
     let stride = ((addresses * GOLDEN) >> 32..).find(|&stride| gcd(stride, addresses) == 1);
     stride.expect("a number is coprime to its successor")
-}
-
-/// Each row of as many subscribers as there are addresses covers every address once. The rows are turned
-/// against each other, so that subscribers a fixed distance apart do not all meet on a few addresses.
-fn address_for(low: u16, stride: u64, addresses: u64) -> u64 {
-    let low = u64::from(low);
-    (low * stride + scatter(low / addresses)) % addresses
 }
 
 /// Which of so many shards a pinned subscriber is in. Neighbours are spread as evenly as can be.
@@ -185,20 +216,29 @@ fn gcd(a: u64, b: u64) -> u64 {
 mod tests {
     use super::*;
 
+    fn address_for(low: u16, stride: u64, addresses: u64) -> u64 {
+        let low = u64::from(low);
+        (low * stride + scatter(low / addresses)) % addresses
+    }
+
     #[test]
     fn places_give_the_shards_that_whole_numbers_do() {
         let pools = [1, 2, 3, 27, 1302, 4096, 65_535, 65_536, 65_537, 1 << 24, (1 << 26) - 1];
         for (addresses, shards) in
             pools.into_iter().flat_map(|it| [1, 2, 3, 27, 1024].map(|shards| (it, shards)))
         {
-            let Some(sharding) = (addresses >= shards).then(|| Sharding::new(shards as u16, addresses))
+            let Some(sharding) =
+                (addresses >= shards).then(|| Sharding::new(shards as u16, addresses, false))
             else {
                 continue;
             };
             let exact = |number: u64| ShardId((number * shards / addresses) as u16);
+            let stride = stride(addresses);
             for low in 0..=u16::MAX {
-                let number = address_for(low, sharding.stride, addresses);
+                let number = address_for(low, stride, addresses);
+                assert_eq!(sharding.address_of(low), number);
                 assert_eq!(sharding.of_subscriber(u32::from(low).into()), exact(number));
+                assert_eq!(sharding.at(sharding.place_of_subscriber(low)), exact(number));
                 let further = sharding.after(sharding.place_of_address(addresses / 3), low);
                 assert_eq!(sharding.at(further), exact((addresses / 3 + u64::from(low)) % addresses));
             }

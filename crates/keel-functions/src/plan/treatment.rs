@@ -31,7 +31,10 @@ impl Plan {
         match address {
             _ if !self.is_subscriber(address) => None,
             IpAddr::V4(address) => Some(self.shard_of_subscriber(address)),
-            IpAddr::V6(_) => Some(self.sharding.of_prefix(self.subscriber_at(SocketAddr::new(address, 0)))),
+            IpAddr::V6(_) => {
+                let subscriber = self.subscriber_name_at(SocketAddr::new(address, 0));
+                Some(self.sharding.of_prefix(subscriber.id(), subscriber.length()))
+            }
         }
     }
 

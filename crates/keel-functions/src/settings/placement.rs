@@ -11,15 +11,25 @@ use crate::AddressRange;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Placement {
+    /// Subscribers and addresses are dealt by lane, so that a card can tell their worker. A file without this table has lanes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) lanes: bool,
     /// `cluster.shards`.
-    pub(crate) shards: u16,
-    /// Its addresses are dealt to the shards in order, and its size decides the shards of subscribers.
-    pub(crate) founding_pool: Vec<AddressRange>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) shards: Option<u16>,
+    /// Its addresses are dealt to the shards in order, and its size decides the shards of subscribers. By default it is `nat.pool`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) founding_pool: Option<Vec<AddressRange>>,
     /// The shards of all other addresses.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) added: BTreeMap<AddressRange, ShardId>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) pinned: Vec<Pin>,
+}
+
+impl Placement {
+    /// The fixed setting that a cluster with lanes has.
+    pub const LANES: &str = "nat.placement.lanes";
 }
 
 /// Subscribers that are spread over these shards only.

@@ -147,7 +147,7 @@ fn applied(running: &Plan, file: Settings) -> Plan {
 /// As `keel policy show` prints it.
 fn shown(plan: &Plan) -> Settings {
     let mut file = plan.settings();
-    file.nat.placement = plan.placement();
+    file.nat.placement = Some(plan.placement());
     toml::from_str(&toml::to_string(&file).unwrap()).unwrap()
 }
 
@@ -160,12 +160,19 @@ fn places(plan: &Plan) -> Vec<(ShardId, Vec<Ipv4Addr>)> {
 
 #[test]
 fn the_file_that_is_shown_founds_a_cluster_with_everything_where_it_was() {
+    for placement in ["", "nat.placement.lanes = false"] {
+        is_rebuilt_after_each_change(placement);
+    }
+}
+
+fn is_rebuilt_after_each_change(placement: &str) {
     let pinning = |addresses| {
         small(addresses, &["10.1.0.0/24"]) + "subscribers.prefixes = ['100.64.0.0/10', '10.1.0.0/24']\n"
     };
-    let mut running = Plan::new(settings("nat.pool = ['198.18.0.0/27']"), SHARDS).unwrap();
-    assert!(running.placement().is_none());
+    let mut running =
+        Plan::new(settings(&format!("nat.pool = ['198.18.0.0/27']\n{placement}")), SHARDS).unwrap();
     for change in [
+        "nat.pool = ['198.18.0.0/27']".to_owned(),
         "nat.pool = ['198.18.0.0/27']\nnat.exclude = ['198.18.0.7']".to_owned(),
         "nat.pool = ['198.18.0.0/27', '198.18.1.0/26']".to_owned(),
         "nat.pool = ['198.18.1.0/26']".to_owned(),
@@ -174,6 +181,7 @@ fn the_file_that_is_shown_founds_a_cluster_with_everything_where_it_was() {
         "nat.pool = ['198.18.0.0/27']\nsubscribers.prefixes = ['100.64.0.0/10', '10.1.0.0/24']".to_owned(),
     ] {
         running = applied(&running, settings(&change));
+        assert_eq!(running.has_lanes(), placement.is_empty());
         let rebuilt = Plan::new(shown(&running), SHARDS).unwrap();
         assert!(places(&rebuilt) == places(&running), "founded after {change}");
         assert!(places(&applied(&running, shown(&running))) == places(&running), "applied after {change}");

@@ -1,8 +1,11 @@
 //! Subscribers spread evenly over shards and addresses, and both directions meet in one shard.
 
 use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::Arc;
 
-use keel_functions::{DropReason, Plan};
+use keel_functions::{DropReason, Middlebox, Plan, Wide};
+use keel_state::{NetworkFunction, ShardId, Side};
 
 use crate::rig::{Rig, settings};
 use crate::wire::{SERVER, subscriber, udp};
@@ -16,15 +19,20 @@ fn least_and_most<K: Ord>(keys: impl Iterator<Item = K>, expected_keys: usize) -
 
 #[test]
 fn consecutive_subscribers_cover_every_address_evenly() {
-    let mut rig =
-        Rig::sharded(5, "nat.pool = ['198.18.0.3-198.18.0.12', '203.0.113.0/30', '10.0.0.1-10.0.0.9']");
-    let addresses = (1000..1000 + 23 * 40).map(|n| {
-        let external = rig.open(subscriber(n, 1)).unwrap();
-        assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(subscriber(n, 1)));
-        *external.ip()
-    });
-    let (least, most) = least_and_most(addresses, 23);
-    assert!(least >= 39 && most <= 41, "from {least} to {most} subscribers an address");
+    let pool = "nat.pool = ['198.18.0.3-198.18.0.12', '203.0.113.0/30', '10.0.0.1-10.0.0.9']";
+    for (lanes, even) in [(false, 39..=41), (true, 38..=42)] {
+        let mut rig = Rig::sharded(5, &format!("{pool}\nnat.placement.lanes = {lanes}"));
+        let addresses = (1000..1000 + 23 * 40).map(|n| {
+            let external = rig.open(subscriber(n, 1)).unwrap();
+            assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(subscriber(n, 1)));
+            *external.ip()
+        });
+        let (least, most) = least_and_most(addresses, 23);
+        assert!(
+            even.contains(&least) && even.contains(&most),
+            "from {least} to {most} subscribers an address"
+        );
+    }
 }
 
 #[test]
@@ -48,7 +56,7 @@ fn subscribers_that_differ_only_in_their_high_bits_use_all_of_their_shards_addre
 fn the_shards_prefixes_cover_the_pool_once() {
     let pool = "nat.pool = ['198.18.0.3-198.18.0.12', '203.0.113.0/30', '10.0.0.1-10.0.0.9']";
     let (plan, mut addresses) = (Plan::new(settings(pool), 5).unwrap(), Vec::new());
-    for shard in (0..5).map(keel_state::ShardId) {
+    for shard in (0..5).map(ShardId) {
         for prefix in plan.prefixes_of(shard) {
             for address in ipnet::Ipv4AddrRange::new(prefix.network(), prefix.broadcast()) {
                 assert_eq!(plan.shard_of_external(address), Some(shard));
@@ -64,4 +72,62 @@ fn the_subscribers_end_with_the_last_address_of_their_prefix() {
     let mut rig = Rig::new("");
     assert!(rig.open(subscriber((1 << 22) - 1, 1)).is_ok());
     assert_eq!(rig.open(subscriber(1 << 22, 1)), Err(DropReason::NotASubscriber));
+}
+
+const IPV6: &str = "ipv6 = { icmp_source = '2001:db8::1', prefixes = [{ prefix = '2001:db8:100::/40', subscriber_length = 56 }] }";
+
+#[test]
+fn packets_are_steered_to_the_shard_that_has_their_address_whatever_the_pool() {
+    for (pool, shards) in [
+        ("'198.18.0.0/24'", 48),
+        ("'198.18.0.3-198.18.0.12', '203.0.113.0/30'", 5),
+        ("'198.18.250.7-198.19.14.99', '203.0.113.1-203.0.113.254'", 96),
+        ("'198.17.200.1-198.19.3.9'", 576),
+    ] {
+        for more in ["", IPV6, "nat.placement.lanes = false"] {
+            let plan = Plan::new(settings(&format!("nat.pool = [{pool}]\n{more}")), shards).unwrap();
+            let plan = Arc::new(plan);
+            let function = Middlebox::<Wide>::new(plan.clone(), [0; 32]);
+            let mut sizes = Vec::new();
+            for shard in (0..shards).map(ShardId) {
+                let own = plan.addresses_of(shard).into_iter().flat_map(|it| it.first()..=it.last());
+                let own = Vec::from_iter(own);
+                for &address in &own {
+                    let packet = udp(SERVER, SocketAddrV4::new(address, 2000));
+                    assert_eq!(plan.shard_of_external(address), Some(shard));
+                    assert_eq!(function.steer(Side::Outside, &packet), Ok(shard), "{address} with {more}");
+                }
+                sizes.push(own.len());
+            }
+            assert!(sizes.iter().all(|size| size.abs_diff(sizes[0]) <= 1), "{sizes:?}");
+            for from in (0..1 << 17).step_by(7).map(|n| subscriber(n, 1)) {
+                let shard = plan.shard_of_subscriber(*from.ip());
+                assert_eq!(function.steer(Side::Inside, &udp(from, SERVER)), Ok(shard), "{from} with {more}");
+            }
+        }
+    }
+}
+
+#[test]
+fn lanes_spread_subscribers_evenly_however_their_addresses_are_planned() {
+    let plan = Plan::new(settings(&format!("nat.pool = ['198.18.0.0/24']\n{IPV6}")), 32).unwrap();
+    for distance in (0..=8).map(|bits| 1 << bits) {
+        let shards = (0..256).map(|n| plan.shard_of_subscriber(*subscriber(n * distance, 0).ip()));
+        assert_eq!(least_and_most(shards, 32), (8, 8), "{distance} apart");
+        let prefix = |n: u32| (0x2001_0db8_0100 << 80 | u128::from(n * distance) << 72).into();
+        let shards = (0..256).map(|n| plan.shard_of_ipv6(prefix(n)).unwrap());
+        assert_eq!(least_and_most(shards, 32), (8, 8), "prefixes {distance} apart");
+    }
+}
+
+#[test]
+fn a_cluster_without_lanes_has_its_subscribers_and_addresses_where_they_always_were() {
+    let with_lanes = Plan::new(settings("nat.pool = ['198.18.0.0/22']"), 48).unwrap();
+    let stored = serde_json::to_string(with_lanes.policy()).unwrap().replace(r#""lanes":true,"#, "");
+    let old = with_lanes.with_policy(&serde_json::from_str(&stored).unwrap()).unwrap();
+    assert!(!old.has_lanes() && old.fixed_settings().len() < with_lanes.fixed_settings().len());
+    let own = old.addresses_of(ShardId(1)).into_iter().flat_map(|it| it.first()..=it.last());
+    assert!(own.eq(Ipv4Addr::new(198, 18, 0, 22)..=Ipv4Addr::new(198, 18, 0, 42)));
+    let shards = [1, 2, 3].map(|host| old.shard_of_subscriber(Ipv4Addr::new(100, 64, 0, host)).0);
+    assert_eq!(shards, [29, 11, 41]);
 }

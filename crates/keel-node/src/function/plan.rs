@@ -110,6 +110,12 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         Ok(self.policy().clone())
     }
 
+    /// Its policy as the first of a cluster that uses `format`, and that may have its fixed settings already. An earlier release may
+    /// have begun that cluster, and then a default that is new does not hold.
+    fn policy_to_found(&self, _fixed_settings: Option<&BTreeMap<String, String>>, _format: Format) -> Policy {
+        self.policy().clone()
+    }
+
     /// What an operator calls the contents of its policy, in the plural.
     fn policy_words(&self) -> &'static str {
         "settings of the function"

@@ -76,7 +76,7 @@ fn realms() -> Table {
 fn placed() -> Table {
     toml! {
         nat.pool = ["198.18.0.0/24", "198.18.1.0/31"]
-        nat.placement = { shards = 48, founding_pool = ["198.18.0.0/24"], added = { "198.18.1.0/31" = 7 }, pinned = [{ subscribers = ["100.64.9.0/24"], shards = [7] }] }
+        nat.placement = { lanes = true, shards = 48, founding_pool = ["198.18.0.0/24"], added = { "198.18.1.0/31" = 7 }, pinned = [{ subscribers = ["100.64.9.0/24"], shards = [7] }] }
     }
 }
 

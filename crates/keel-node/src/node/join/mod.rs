@@ -36,6 +36,11 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
             continue;
         }
         let Some(text) = &stored.policy else {
+            let format = stored.formats.map_or(config.plan.formats().oldest, |formats| formats.newest);
+            let first = config.plan.policy_to_found(stored.spec.as_ref().map(|spec| &spec.settings), format);
+            if first != *config.plan.policy() {
+                config.plan = config.plan.with_policy(&first)?;
+            }
             policy::check_format(&*config.plan, &stored)?;
             if stored.registrations.is_empty() {
                 config.plan.check_new().context("this file cannot found a cluster")?;
