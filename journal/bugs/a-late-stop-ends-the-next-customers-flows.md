@@ -1,8 +1,10 @@
 # A late Stop ends the next customer's flows
 
-**Open**, with no test yet. The record of clients showed it with radclient, after one node of four had restarted: for 10 and 11 of 40 subscribers in two runs, and for none with no fault, or after a kill alone.
+**Fixed**, by [making sessions records](../0360-sessions-as-records.md). The lab's `sessions_outlast_the_nodes_that_heard_of_them` failed in all three ways before.
 
-A shard's holders tell a repeated or late Stop from a first one by the last two sessions of each subscriber (`keel-cgnat/src/node/radius/sessions.rs`). That is a cache, and a new copy is not given it. So:
+The record of clients showed it with radclient, after one node of four had restarted: for 10 and 11 of 40 subscribers in two runs, and for none with no fault, or after a kill alone.
+
+A shard's holders told a repeated or late Stop from a first one by the last two sessions of each subscriber (`keel-cgnat/src/node/radius/sessions.rs`). That was a cache, and a new copy was not given it. So:
 
 1. A's session stops, and B's begins at the same address.
 2. The shard goes to a node that held no copy of it then, by a move or by two failovers.

@@ -84,6 +84,11 @@ impl Sections for NatSections {
             radius.is_none() || log.directory.is_some(),
             "`[radius]` keeps its messages in the log, and there is no `log.directory`; set that on every node"
         );
+        ensure!(
+            radius.is_none() || subscribers.max_sessions.is_some(),
+            "`[radius]` needs room for its sessions; set `subscribers.max_sessions` on every node, to the number of addresses and \
+             prefixes in the BNGs' pools"
+        );
         for (index, realm) in radius.iter().flat_map(|it| &it.clients).map(|it| it.realm).enumerate() {
             ensure!(
                 realm.is_none_or(|id| wire.inside.realms && wire.realm_numbers().contains(id)),
@@ -107,7 +112,8 @@ impl Sections for NatSections {
             ipv6,
         };
         let plan = Plan::new(functions, cluster.shards)?;
-        let (records, needed) = (plan.records_per_shard(), plan.records_for_first_flow());
+        let (records, needed) =
+            (plan.records_per_shard() - plan.sessions_per_shard(), plan.records_for_first_flow());
         ensure!(
             records >= needed,
             "`flows.max` leaves each shard {records} records, and one flow may take {needed}; raise it to {} or more",

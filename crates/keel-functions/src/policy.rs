@@ -40,6 +40,8 @@ pub struct Policy {
 pub(crate) struct Subscribers {
     pub prefixes: Vec<Ipv4Net>,
     max: usize,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    max_sessions: Option<usize>,
     flow_limit: u32,
     closed_limit: Option<u32>,
     new_flows_per_s: u32,
@@ -132,6 +134,7 @@ impl Policy {
             subscribers: Subscribers {
                 prefixes: subscribers.prefixes.clone(),
                 max: subscribers.max,
+                max_sessions: subscribers.max_sessions,
                 flow_limit: subscribers.flow_limit,
                 closed_limit: subscribers.closed_limit,
                 new_flows_per_s: subscribers.new_flows_per_s,
@@ -192,6 +195,7 @@ impl Policy {
         let Subscribers {
             prefixes,
             max,
+            max_sessions,
             flow_limit,
             closed_limit,
             new_flows_per_s,
@@ -203,6 +207,7 @@ impl Policy {
         settings.subscribers = SubscriberSettings {
             prefixes,
             max,
+            max_sessions,
             flow_limit,
             closed_limit,
             new_flows_per_s,

@@ -62,6 +62,10 @@ impl SubscriberId {
     pub fn to_bits(self) -> u64 {
         self.0
     }
+
+    pub(crate) fn from_bits(bits: u64) -> Self {
+        Self(bits)
+    }
 }
 
 impl From<Ipv4Addr> for SubscriberId {

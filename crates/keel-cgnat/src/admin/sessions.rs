@@ -1,42 +1,41 @@
-//! What the node that has taken an accounting message tells the holders of the subscriber's shard. From format 16 on.
+//! What the node that has taken an accounting message tells the owner of the subscriber's shard. From format 16 on.
 
-use keel_functions::SubscriberId;
+use std::collections::BTreeSet;
+
+use keel_functions::{SessionReport, SubscriberName};
 use keel_node::function::FunctionRequest;
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::block_log::Status;
-
+/// In the order in which they came.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Notices {
-    /// Whether the receiver is to end flows. A backup only takes note, once the owner has.
-    pub is_for_owner: bool,
-    /// In the order in which they came.
-    pub notices: Vec<Notice>,
-}
+pub(crate) struct Notices(pub Vec<Notice>);
 
 impl FunctionRequest for Notices {
     const TOPIC: u8 = 13;
-    /// The shards whose flows could not be ended.
-    type Response = Vec<ShardId>;
+    type Response = Unsettled;
 }
 
 /// One message about one subscriber. It names no account.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Notice {
     pub shard: ShardId,
-    pub subscriber: keel_functions::SubscriberName,
-    pub status: Status,
-    /// Digests of the session and of the account.
-    pub session: u64,
-    pub account: u64,
-    /// When the session began, in milliseconds since 1970, if the message says.
-    pub began_ms: Option<i64>,
+    pub subscriber: SubscriberName,
+    pub report: SessionReport,
 }
 
-impl Notice {
-    pub fn id(&self) -> SubscriberId {
-        self.subscriber.id()
+/// The notices that must come again.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Unsettled {
+    /// All of these shards.
+    pub shards: BTreeSet<ShardId>,
+    /// Those of the subscribers with these bits.
+    pub without_room: BTreeSet<u64>,
+}
+
+impl Unsettled {
+    pub fn has(&self, notice: &Notice) -> bool {
+        self.shards.contains(&notice.shard) || self.without_room.contains(&notice.subscriber.id().to_bits())
     }
 }
 
@@ -50,7 +49,7 @@ mod tests {
         keel_samples::check("account-requests", |format| match format.runtime {
             ..16 => String::new(),
             _ => {
-                keel_samples::message::<Notices>("Notices")
+                keel_samples::message::<(Notices, Unsettled)>("Notices")
                     + &keel_samples::message::<AccountLines>("AccountLines")
                     + &keel_samples::message::<(FindReports, Found)>("FindReports")
             }

@@ -52,10 +52,11 @@ pub(super) async fn end<L: Layout>(
     node: &Handle,
     shard: ShardId,
     flows: &[Flow<L>],
-    end: fn(&mut Middlebox<L>, &mut State<'_, L>, &Flow<L>) -> bool,
+    end: impl Fn(&mut Middlebox<L>, &mut State<'_, L>, &Flow<L>) -> bool + Clone + Send + 'static,
 ) -> Option<usize> {
     let mut count = 0;
     for piece in flows.chunks(Handle::CHANGES).map(<[_]>::to_vec) {
+        let end = end.clone();
         let work = move |engine: &mut Engine<Middlebox<L>>, now| -> Option<usize> {
             let one =
                 |flow| engine.transact(now, shard, |function, state| usize::from(end(function, state, flow)));

@@ -99,6 +99,11 @@ impl function::Plan for NodePlan {
         fixed
     }
 
+    fn new_settings(&self) -> Vec<(String, keel_state::Format)> {
+        let since_16 = ["subscribers.max_sessions"];
+        since_16.map(|name| (name.to_owned(), keel_state::Format::of_runtime(16))).into()
+    }
+
     fn records_per_shard(&self) -> usize {
         self.plan.records_per_shard()
     }
@@ -116,7 +121,7 @@ impl function::Plan for NodePlan {
     }
 
     fn derived_units(&self) -> [&'static str; 3] {
-        ["subscribers", "addresses", ""]
+        ["subscribers", "addresses", "sessions"]
     }
 
     fn derived_bytes(&self) -> usize {

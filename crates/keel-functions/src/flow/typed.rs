@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `Mapping` and `Permit` | `Sharing`, or `Forwarding` for a static forward | `mapping`, `middlebox::forwards` |
 //! | `Block`, `Event` and `EventCount` | `Logged`, or `Noted` for the count | `block_log` |
-//! | `Counters` | `Counters`, or `OfDestination` | `identification` |
+//! | `Counters` | `Counters` or `OfDestination`, or `Session` | `identification`, `session` |
 //!
 //! All eight classes are taken, and an upgrade cannot change a record's size or keys. A new kind of record therefore joins a class.
 //! It gets keys of its own by a protocol number that no flow has, as a [former](crate::former) connection does, and its own [`Contents`].

@@ -56,10 +56,10 @@ impl Add for PoolUsage {
 }
 
 impl Occupancy {
-    /// How much of its part of `flows.max` a shard with so many `records` uses, and that part. Only events have other room.
+    /// How much of its part of `flows.max` a shard with so many `records` uses, and that part. Events and sessions have other room.
     #[inline(always)]
     pub fn flow_usage(&self, plan: &Plan, records: usize) -> (usize, usize) {
-        (records.saturating_sub(self.backlog), plan.flows_per_shard())
+        (records.saturating_sub(self.backlog + self.sessions.min(self.session_limit)), plan.flows_per_shard())
     }
 
     /// Those of the used ones that go when the log is turned off.

@@ -73,6 +73,9 @@ pub struct SubscriberSettings {
     /// Subscribers with flows at one time, in the whole cluster.
     #[serde(default = "SubscriberSettings::default_max")]
     pub max: usize,
+    /// Inside addresses and prefixes whose RADIUS session is remembered, in the whole cluster. Each takes a record, beside `flows.max`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_sessions: Option<usize>,
     /// Live flows that each subscriber may have opened. Closed TCP connections do not count.
     #[serde(default = "SubscriberSettings::default_flow_limit")]
     pub flow_limit: u32,

@@ -37,6 +37,7 @@ mod refresh;
 mod retired;
 mod rig;
 mod rules;
+mod sessions;
 mod settings;
 mod sharding;
 mod sleep;

@@ -32,7 +32,9 @@ fn lab(spec: Spec) -> Result<TestLab> {
         format!("radius.clients=[{}, {}]", client("address='192.0.2.0/30'"), realm.unwrap_or_default());
     let listen = |node| Ok((node, format!("radius.listen={}:1813", Network::Cluster.node(node)).parse()?));
     let node_settings = (0..spec.nodes).map(listen).collect::<Result<_>>()?;
-    let settings = [spec.settings.clone(), vec![clients.parse()?, "log.directory=blocks".parse()?]].concat();
+    let mut settings =
+        vec![clients.parse()?, "log.directory=blocks".parse()?, "subscribers.max_sessions=1000".parse()?];
+    settings.extend(spec.settings.clone());
     TestLab::of(&Spec { node_settings, settings, ..spec })
 }
 
@@ -145,6 +147,37 @@ fn two_customers_of_one_address_are_told_apart_through_a_kill() -> Result<()> {
     Ok(())
 }
 
+/// Every node restarts, so that none has anything but what it was sent with its copies.
+#[test]
+fn sessions_outlast_the_nodes_that_heard_of_them() -> Result<()> {
+    let lab = lab(spec(3, &[])?)?;
+    let tell = |status, account, host: u8, more: &str| {
+        report(&lab, 0, status, account, &format!("Framed-IP-Address=100.64.0.{host}{more}"))
+    };
+    let open = |host| UdpFlow::open(&lab, subscriber(host, 5000), server(host, 70));
+    let expect_ended = |flow: &UdpFlow| expect_blocked(&flow.server, flow.external, &flow.client);
+    for (status, account, host) in [("Start", "a", 1), ("Stop", "a", 1), ("Start", "b", 1), ("Start", "c", 2)]
+    {
+        tell(status, account, host, "")?;
+    }
+    let (of_b, of_c) = (open(1)?, open(2)?);
+    for node in 0..3 {
+        lab.kill_and_wait(node)?;
+        lab.cluster().restart(node)?;
+        lab.expect_no_warning()?;
+    }
+    tell("Stop", "a", 1, "")?;
+    tell("Start", "d", 2, "")?;
+    // The Stop of e and the Start of f are lost.
+    tell("Start", "e", 3, "")?;
+    wait::sleep(SESSION)?;
+    let of_f = open(3)?;
+    tell("Stop", "f", 3, ",Acct-Session-Time=0")?;
+    let verdicts = [of_b.expect_alive(), expect_ended(&of_c), expect_ended(&of_f)];
+    ensure!(verdicts.iter().all(Result::is_ok), "{verdicts:#?}");
+    Ok(())
+}
+
 #[test]
 fn each_family_and_realm_has_its_account_and_only_a_client_is_answered() -> Result<()> {
     let settings = ["wire.inside.realms=true", "subscribers.realms=[{id=300, prefixes=['100.64.0.0/24']}]"];
@@ -228,7 +261,7 @@ fn rsyslog_gets_each_kind_of_event_over_udp_in_the_operators_words() -> Result<(
 fn every_login_that_freeradius_passes_on_is_on_two_disks_after_a_kill() -> Result<()> {
     const SENDERS: usize = 4;
     let logins: usize = std::env::var("KEEL_LOGINS").map_or(Ok(20_000), |it| it.parse())?;
-    let lab = lab(spec(4, &[])?)?;
+    let lab = lab(spec(4, &[&format!("subscribers.max_sessions={logins}")])?)?;
     let folder = path(&lab, "freeradius");
     fs::create_dir(&folder)?;
     let home_server = |node| {

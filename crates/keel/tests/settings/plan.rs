@@ -27,6 +27,7 @@ fn policy() -> Table {
     let for_all = toml! {
         subscribers.prefixes = ["100.64.0.0/11", "10.0.0.0/8"]
         subscribers.max = 1234
+        subscribers.max_sessions = 4321
         flows.max = 56789
         log.enabled = true
         log.backlog = 999

@@ -31,8 +31,7 @@ pub(in crate::node) struct Board(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// Of each shard, the owner first.
-    holders: BTreeMap<ShardId, Vec<Member>>,
+    owners: BTreeMap<ShardId, Member>,
     counts: BTreeMap<Outcome, u64>,
     /// The last of each kind.
     troubles: BTreeMap<Outcome, (Instant, String)>,
@@ -40,11 +39,11 @@ struct State {
 
 impl Board {
     pub fn adopt(&self, shard: ShardId, entry: &Entry) {
-        self.state().holders.insert(shard, [&[entry.owner], &entry.backups[..]].concat());
+        self.state().owners.insert(shard, entry.owner);
     }
 
-    pub(super) fn holders(&self) -> BTreeMap<ShardId, Vec<Member>> {
-        self.state().holders.clone()
+    pub(super) fn owners(&self) -> BTreeMap<ShardId, Member> {
+        self.state().owners.clone()
     }
 
     pub(super) fn count(&self, outcome: Outcome, datagrams: usize) {

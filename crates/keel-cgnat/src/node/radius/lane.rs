@@ -1,12 +1,12 @@
 //! Takes batches of accounting messages to two disks and to their subscribers' shards, and only then answers them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
-use keel_functions::{Plan, Realm, SubscriberName};
+use keel_functions::{Plan, Realm, SessionEvent, SessionReport, SubscriberName};
 use keel_node::admin::Credentials;
 use keel_state::{Member, ShardId};
 use tokio::net::UdpSocket;
@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 use twox_hash::XxHash3_64;
 
 use super::board::{Board, Outcome};
-use crate::admin::{Notice, Notices};
-use crate::block_log::{Contacts, FlowHost, Keeper, Report, ask};
+use crate::admin::{Notice, Notices, Unsettled};
+use crate::block_log::{Contacts, FlowHost, Keeper, Report, Status, ask};
 
 /// Messages in one batch.
 const BATCH: usize = 4096;
@@ -32,6 +32,7 @@ const MOST_SUBSCRIBERS: usize = 256;
 /// A message that waits for its answer.
 pub(super) struct Pending {
     pub sender: SocketAddr,
+    pub came_ms: i64,
     pub response: Vec<u8>,
     pub reports: Vec<Report>,
 }
@@ -69,28 +70,31 @@ impl<H: FlowHost> Lane<H> {
             self.host.keeps_flows_on_disk().await,
             "the cluster's format has no accounts; run `keel upgrade finish`"
         );
-        let contacts = self.host.contacts().await.context("the node is too busy to say who is in contact")?;
-        let notices = Vec::from_iter(
-            messages.iter().map(|it| Vec::from_iter(it.reports.iter().flat_map(|it| notices(&plan, it)))),
+        ensure!(
+            plan.sessions_per_shard() > 0,
+            "the policy has no `subscribers.max_sessions`; run `keel apply`"
         );
-        let (all, holders) = (notices.concat(), self.board.holders());
-        let teller = Teller {
-            host: &self.host,
-            credentials: &self.credentials,
-            contacts: &contacts,
-            holders: &holders,
+        let contacts = self.host.contacts().await.context("the node is too busy to say who is in contact")?;
+        let of_message = |it: &Pending| {
+            Vec::from_iter(it.reports.iter().flat_map(|report| notices(&plan, report, it.came_ms)))
         };
+        let (notices, owners) = (Vec::from_iter(messages.iter().map(of_message)), self.board.owners());
+        let teller = Teller { host: &self.host, credentials: &self.credentials, contacts: &contacts, owners };
         let storing = self.keeper.store(messages.iter().flat_map(|it| &it.reports), &contacts);
-        let (stored, mut failed) = tokio::join!(storing, teller.tell(&all, true));
-        failed.extend(all.iter().map(|it| it.shard).filter(|it| !holders.contains_key(it)));
-        teller.tell(&Vec::from_iter(all.into_iter().filter(|it| !failed.contains(&it.shard))), false).await;
+        let (stored, unsettled) = tokio::join!(storing, teller.tell(notices.concat()));
         stored.context("they do not reach two disks")?;
-        let is_done = |(_, notices): &(_, Vec<Notice>)| notices.iter().all(|it| !failed.contains(&it.shard));
+        let is_done = |(_, notices): &(_, Vec<Notice>)| !notices.iter().any(|it| unsettled.has(it));
         batch.extend(messages.into_iter().zip(notices).filter(is_done).map(|(message, _)| message));
-        failed
-            .is_empty()
-            .then_some(())
-            .ok_or_else(|| anyhow!("the owners of {} shards cannot be told", failed.len()))
+        ensure!(
+            unsettled.without_room.is_empty(),
+            "a shard has no room for more sessions; raise `subscribers.max_sessions`"
+        );
+        ensure!(
+            unsettled.shards.is_empty(),
+            "the owners of {} shards cannot be told",
+            unsettled.shards.len()
+        );
+        Ok(())
     }
 }
 
@@ -98,41 +102,42 @@ struct Teller<'a, H> {
     host: &'a H,
     credentials: &'a Credentials,
     contacts: &'a Contacts,
-    holders: &'a BTreeMap<ShardId, Vec<Member>>,
+    owners: BTreeMap<ShardId, Member>,
 }
 
 impl<H: FlowHost> Teller<'_, H> {
-    /// Tells each shard's owner, or else its backups. Returns the shards for which that failed.
-    async fn tell(&self, notices: &[Notice], is_for_owner: bool) -> BTreeSet<ShardId> {
-        let mut by_node = BTreeMap::<_, Vec<_>>::new();
+    /// Tells each shard's owner.
+    async fn tell(&self, notices: Vec<Notice>) -> Unsettled {
+        let (mut by_node, mut unsettled) = (BTreeMap::<_, Vec<_>>::new(), Unsettled::default());
         for notice in notices {
-            let holders = self.holders.get(&notice.shard).into_iter().flatten().enumerate();
-            for (_, &holder) in holders.filter(|&(place, _)| (place == 0) == is_for_owner) {
-                by_node.entry(holder).or_default().push(*notice);
+            match self.owners.get(&notice.shard) {
+                Some(&owner) => by_node.entry(owner).or_default().push(notice),
+                None => drop(unsettled.shards.insert(notice.shard)),
             }
         }
-        let (mut asking, mut failed) = (JoinSet::new(), BTreeSet::new());
+        let mut asking = JoinSet::new();
         for node in self.contacts.present.iter().chain([&self.contacts.me]).cloned() {
             let Some(notices) = by_node.get(&node.member).cloned() else { continue };
             let credentials = self.credentials.clone();
             asking.spawn(async move {
-                let answer =
-                    timeout(PATIENCE, ask(&node, &credentials, &Notices { is_for_owner, notices })).await;
+                let answer = timeout(PATIENCE, ask(&node, &credentials, &Notices(notices))).await;
                 Some((node.member, answer.ok()?.ok()?))
             });
         }
         // A node that has died would hold up every message for as long as it is waited for.
         while self.is_any_present(by_node.keys()).await {
             match timeout(LOOK_EVERY, asking.join_next()).await {
-                Ok(Some(Ok(Some((node, shards))))) => {
+                Ok(Some(Ok(Some((node, Unsettled { shards, without_room }))))) => {
                     by_node.remove(&node);
-                    failed.extend(shards);
+                    unsettled.shards.extend(shards);
+                    unsettled.without_room.extend(without_room);
                 }
                 Ok(None) => break,
                 _ => {}
             }
         }
-        failed.into_iter().chain(by_node.into_values().flatten().map(|it| it.shard)).collect()
+        unsettled.shards.extend(by_node.into_values().flatten().map(|it| it.shard));
+        unsettled
     }
 
     async fn is_any_present(&self, mut runs: impl ExactSizeIterator<Item = &Member>) -> bool {
@@ -159,13 +164,27 @@ pub(super) fn subscribers(plan: &Plan, reported: SubscriberName) -> Vec<(ShardId
     found
 }
 
-fn notices(plan: &Plan, report: &Report) -> Vec<Notice> {
-    let digest =
-        |parts: &[&String]| XxHash3_64::oneshot(&postcard::to_allocvec(parts).expect("they are texts"));
-    let (session, account) =
-        (digest(&[&report.nas, &report.session, &report.account]), digest(&[&report.account]));
-    let began_ms = report.age_ms().map(|age| report.times_ms().start() - age);
-    let notice =
-        |(shard, subscriber)| Notice { shard, subscriber, status: report.event, session, account, began_ms };
+fn notices(plan: &Plan, report: &Report, came_ms: i64) -> Vec<Notice> {
+    let event = match report.event {
+        Status::Start => SessionEvent::Start,
+        Status::Interim => SessionEvent::Interim,
+        Status::Stop => SessionEvent::Stop,
+        Status::Reset => return Vec::new(),
+    };
+    let digest = |parts: &[&String]| {
+        XxHash3_64::oneshot(&postcard::to_allocvec(parts).expect("they are texts")) as u32
+    };
+    let session = digest(&[&report.nas, &report.session, &report.account]);
+    let of_session = SessionReport {
+        event,
+        session,
+        // Two sessions without a name may be two customers'.
+        account: if report.account.is_empty() { session } else { digest(&[&report.account]) },
+        time_ms: *report.times_ms().start(),
+        came_ms,
+        stamp_s: report.nas_time.map(|it| it.as_second() as u32),
+        age_s: report.age_ms().map(|it| (it / 1000) as u32),
+    };
+    let notice = |(shard, subscriber)| Notice { shard, subscriber, report: of_session };
     report.subscriber.into_iter().flat_map(|it| subscribers(plan, it)).map(notice).collect()
 }

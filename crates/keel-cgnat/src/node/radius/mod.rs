@@ -104,11 +104,12 @@ impl<H: FlowHost> Server<H> {
             }
         };
         let request = Request::read(datagram, secret).map_err(outcome)?;
-        let mut reports = request.reports(timestamp(calendar_ms()), sender.ip(), *realm).map_err(outcome)?;
+        let came_ms = calendar_ms();
+        let mut reports = request.reports(timestamp(came_ms), sender.ip(), *realm).map_err(outcome)?;
         // Customers whose packets do not come through here are none of the log's business.
         let plan = self.host.plan();
         reports.retain(|it: &Report| it.subscriber.is_none_or(|it| !lane::subscribers(&plan, it).is_empty()));
-        Ok(Pending { sender, response: request.response(secret), reports })
+        Ok(Pending { sender, came_ms: came_ms as i64, response: request.response(secret), reports })
     }
 
     fn client_at(&self, sender: IpAddr) -> Option<&Client> {

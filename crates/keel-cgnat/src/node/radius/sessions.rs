@@ -1,187 +1,135 @@
-//! Ends a subscriber's flows when its session does, so that the next customer at that address inherits nothing.
-//!
-//! A Stop that is repeated or late must not end that customer's flows. So the holders of each shard remember its subscribers' last
-//! two sessions. That is a cache, which no copy is given: a node that has forgotten takes a Stop at its word.
+//! An owner's part: stores what accounting messages say in their subscribers' shards, after ending the flows that the next
+//! customer must not inherit.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use keel_functions::{Flow, Layout, Middlebox, SubscriberId};
+use keel_functions::{Flow, Handover, Layout, Middlebox, Obstacle, SessionReport, SubscriberId};
 use keel_node::node::Handle;
 use keel_state::{Engine, ShardId};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
-use crate::admin::{Notice, Notices};
-use crate::block_log::Status;
+use crate::admin::{Notice, Notices, Unsettled};
 use crate::node::walk;
 use crate::plan::within;
-use crate::process::calendar_ms;
 
-/// Two moments that are closer than this may be in either order, since RADIUS counts whole seconds.
-const SLACK_MS: i64 = 2000;
-/// Subscribers that are remembered, for each of `subscribers.max`. Then those that have stopped are forgotten, or else all.
-const REMEMBERED: usize = 2;
+/// Shards that wait for their backups at the same time.
+const SHARDS_AT_ONCE: usize = 16;
+/// A subscriber needs a further walk only if another message about it was stored during the last.
+const MOST_WALKS: usize = 3;
 
-#[derive(Clone, Copy)]
-struct Known {
-    session: u64,
-    previous: Option<u64>,
-    account: u64,
-    began_ms: i64,
-    has_stopped: bool,
-}
+/// What is to be stored of one subscriber, and what has been done towards that.
+type Task = (SubscriberId, Vec<SessionReport>, Option<Handover>);
 
-/// What is known after a notice, and for how long a flow must have been silent to be ended by it, if any is.
-fn step(known: Option<Known>, notice: &Notice, now_ms: i64) -> (Known, Option<Duration>) {
-    let &Notice { session, account, began_ms, status, .. } = notice;
-    let is_stop = status == Status::Stop;
-    let all = Some(Duration::ZERO);
-    let previous = known.map(|it| it.session);
-    let new =
-        Known { session, previous, account, began_ms: began_ms.unwrap_or(now_ms), has_stopped: is_stop };
-    let Some(known) = known else { return (new, all.filter(|_| is_stop)) };
-    match status {
-        _ if known.previous == Some(session) => (known, None),
-        Status::Stop if known.session == session => {
-            (Known { has_stopped: true, ..known }, all.filter(|_| !known.has_stopped))
-        }
-        // A NAS that has restarted may use the same ids again.
-        Status::Start if known.session == session => (Known { has_stopped: false, ..known }, None),
-        _ if known.session == session => (known, None),
-        Status::Stop if known.has_stopped || began_ms.is_some_and(|it| it > known.began_ms + SLACK_MS) => {
-            (new, all)
-        }
-        Status::Stop => (known, None),
-        _ if new.began_ms + SLACK_MS < known.began_ms => (known, None),
-        _ if known.has_stopped || known.account == account => (new, None),
-        // The last customer's Stop is missing. If this news is late, the flows that are in use may be the new one's.
-        _ => (
-            new,
-            began_ms
-                .map(|it| now_ms - it)
-                .map(|late_ms| Duration::from_millis(if late_ms > SLACK_MS { late_ms as u64 } else { 0 })),
-        ),
-    }
-}
-
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(in crate::node) struct Sessions {
-    known: Mutex<HashMap<SubscriberId, Known>>,
     /// One walk at a time.
-    turn: tokio::sync::Mutex<()>,
+    turn: Arc<Mutex<()>>,
 }
 
 impl Sessions {
-    /// Returns the shards whose flows could not be ended. Their notices are not remembered, so that they can come again.
-    pub async fn handle<L: Layout>(
-        &self,
-        node: &Handle,
-        Notices { is_for_owner, notices }: Notices,
-    ) -> Vec<ShardId> {
-        let (now_ms, mut endings, mut failed) =
-            (calendar_ms() as i64, BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeSet::new());
-        let mut after = HashMap::new();
-        for notice in notices.iter().filter(|_| is_for_owner) {
-            let before = after.get(&notice.id()).or(self.known().get(&notice.id())).copied();
-            let (known, ending) = step(before, notice, now_ms);
-            after.insert(notice.id(), known);
-            if let Some(silence) = ending {
-                let least = endings.entry(notice.shard).or_default().entry(notice.id()).or_insert(silence);
-                *least = silence.min(*least);
+    /// All but what it returns is on the backups too.
+    pub async fn handle<L: Layout>(&self, node: &Handle, Notices(notices): Notices) -> Unsettled {
+        let mut by_shard = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+        for Notice { shard, subscriber, report } in notices {
+            by_shard.entry(shard).or_default().entry(subscriber.id()).or_default().push(report);
+        }
+        let (places, mut settling) = (Arc::new(Semaphore::new(SHARDS_AT_ONCE)), JoinSet::new());
+        for (shard, reports) in by_shard {
+            let tasks =
+                reports.into_iter().map(|(subscriber, reports)| (subscriber, reports, None)).collect();
+            let (sessions, node, place) = (self.clone(), node.clone(), places.clone().acquire_owned());
+            settling.spawn(async move {
+                let _place = place.await;
+                (shard, sessions.settle::<L>(&node, shard, tasks).await)
+            });
+        }
+        let mut unsettled = Unsettled::default();
+        for (shard, outcome) in settling.join_all().await {
+            match outcome {
+                Some(subscribers) => unsettled.without_room.extend(subscribers.iter().map(|it| it.to_bits())),
+                None => drop(unsettled.shards.insert(shard)),
             }
         }
-        for (shard, subscribers) in endings {
-            let _turn = self.turn.lock().await;
-            if end_flows::<L>(node, shard, subscribers).await.is_none() {
-                failed.insert(shard);
-            }
-        }
-        let (mut known, most) = (self.known(), REMEMBERED * within(&*node.plan()).max_subscribers());
-        if known.len() > most {
-            known.retain(|_, it| !it.has_stopped);
-            if known.len() > most / 4 * 3 {
-                known.clear();
-            }
-        }
-        for notice in notices.iter().filter(|it| !failed.contains(&it.shard)) {
-            let (next, _) = step(known.get(&notice.id()).copied(), notice, now_ms);
-            known.insert(notice.id(), next);
-        }
-        failed.into_iter().collect()
+        unsettled
     }
 
-    fn known(&self) -> MutexGuard<'_, HashMap<SubscriberId, Known>> {
-        self.known.lock().expect("nothing panics under this lock")
+    /// Returns the subscribers for which there is no room, or `None` if nothing is certain.
+    async fn settle<L: Layout>(
+        &self,
+        node: &Handle,
+        shard: ShardId,
+        mut tasks: Vec<Task>,
+    ) -> Option<Vec<SubscriberId>> {
+        (shard.0 < within(&*node.plan()).shards()).then_some(())?;
+        let mut without_room = Vec::new();
+        for walks in 0.. {
+            for ((subscriber, reports, _), obstacle) in
+                store::<L>(node, shard, std::mem::take(&mut tasks)).await?
+            {
+                match obstacle {
+                    Obstacle::NoRoom => without_room.push(subscriber),
+                    Obstacle::Flows(handover) => tasks.push((subscriber, reports, Some(handover))),
+                }
+            }
+            if tasks.is_empty() {
+                break;
+            }
+            (walks < MOST_WALKS).then_some(())?;
+            let handovers =
+                tasks.iter().filter_map(|&(subscriber, _, handover)| Some((subscriber, handover?)));
+            let handovers = handovers.collect();
+            let _turn = self.turn.lock().await;
+            end_flows::<L>(node, shard, Arc::new(handovers)).await?;
+        }
+        node.wait_for_backups(shard).await?.then_some(without_room)
     }
 }
 
-/// Each subscriber comes with the silence that a flow must have had. `None` unless the backups know that they have ended.
+/// Returns the tasks that could not be stored.
+async fn store<L: Layout>(
+    node: &Handle,
+    shard: ShardId,
+    mut tasks: Vec<Task>,
+) -> Option<Vec<(Task, Obstacle)>> {
+    let mut left = Vec::new();
+    while !tasks.is_empty() {
+        let piece = tasks.split_off(tasks.len().saturating_sub(Handle::CHANGES));
+        let work = move |engine: &mut Engine<Middlebox<L>>, now| {
+            let one = |task: Task| {
+                let (subscriber, reports, done) = &task;
+                let stored = engine.transact(now, shard, |function, state| {
+                    function.note_session(state, *subscriber, reports, done.as_ref())
+                });
+                Some(stored?.err().map(|obstacle| (task, obstacle)))
+            };
+            piece.into_iter().map(one).collect::<Option<Vec<_>>>()
+        };
+        left.extend(node.ask_worker(node.worker_of(shard), work).await??.into_iter().flatten());
+        if !tasks.is_empty() {
+            sleep(walk::BETWEEN_PIECES).await;
+        }
+    }
+    Some(left)
+}
+
+/// `None` unless the backups know that they have ended.
 async fn end_flows<L: Layout>(
     node: &Handle,
     shard: ShardId,
-    mut subscribers: BTreeMap<SubscriberId, Duration>,
+    handovers: Arc<BTreeMap<SubscriberId, Handover>>,
 ) -> Option<()> {
-    let plan = within(&*node.plan()).clone();
-    (shard.0 < plan.shards()).then_some(())?;
-    let with_flows = move |engine: &mut Engine<Middlebox<L>>, now| {
-        engine.owned_time(now, shard)?;
-        let occupancy = engine.store(shard)?.derived();
-        subscribers.retain(|&subscriber, _| occupancy.has_subscriber(subscriber));
-        Some(subscribers)
-    };
-    let (subscribers, mut flows) =
-        (Arc::new(node.ask_worker(node.worker_of(shard), with_flows).await??), Vec::new());
-    if !subscribers.is_empty() {
-        let theirs = subscribers.clone();
-        let is_theirs =
-            move |it: &Flow<L>| it.is_flow() && !it.is_resting() && theirs.contains_key(&it.subscriber());
-        let note = |now, flow: &Flow<L>| {
-            flows.extend((plan.silence_of(now, flow) >= subscribers[&flow.subscriber()]).then_some(*flow));
-        };
-        walk::records(node, shard, walk::BETWEEN_PIECES, is_theirs, note).await?.then_some(())?;
-    }
-    walk::end(node, shard, &flows, Middlebox::end).await.map(drop)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::Status::{Interim, Start, Stop};
-    use super::*;
-
-    /// Each message has a customer, the second at which it comes, and that at which it says its session began.
-    /// Returns the places of those that end flows, each with the silence in seconds.
-    fn endings(messages: &[(u64, Status, i64, Option<i64>)]) -> Vec<(usize, u64)> {
-        let mut known = None;
-        let take =
-            |(place, &(customer, status, now_s, began_s)): (usize, &(u64, Status, i64, Option<i64>))| {
-                let (shard, subscriber, began_ms) =
-                    (ShardId(0), [100, 64, 0, 7].into(), began_s.map(|it| 1000 * it));
-                let notice =
-                    Notice { shard, subscriber, status, session: customer, account: customer, began_ms };
-                let (next, ending) = step(known, &notice, 1000 * now_s);
-                known = Some(next);
-                Some((place, ending?.as_secs()))
-            };
-        messages.iter().enumerate().filter_map(take).collect()
-    }
-
-    #[test]
-    fn a_stop_ends_flows_once_and_never_the_next_customers() {
-        let (start_a, stop_a, start_b) =
-            ((1, Start, 0, Some(0)), (1, Stop, 10, None), (2, Start, 11, Some(11)));
-        let again =
-            [(1, Stop, 20, None), (1, Start, 21, Some(21)), (2, Start, 22, Some(22)), (9, Stop, 23, None)];
-        assert_eq!(endings(&[&[start_a, stop_a, stop_a, start_b][..], &again].concat()), [(1, 0)]);
-        assert_eq!(endings(&[start_b, again[0], (2, Stop, 30, None)]), [(2, 0)]);
-        assert_eq!(endings(&[stop_a]), [(0, 0)]);
-    }
-
-    #[test]
-    fn another_account_stands_in_for_a_stop_that_is_missing() {
-        let start_a = (1, Start, 0, Some(0));
-        assert_eq!(endings(&[start_a, (2, Start, 11, Some(11)), (1, Stop, 12, None)]), [(1, 0)]);
-        assert_eq!(endings(&[start_a, (2, Interim, 311, Some(11))]), [(1, 300)]);
-        assert_eq!(endings(&[start_a, (2, Interim, 311, None)]), []);
-        assert_eq!(endings(&[start_a, (2, Stop, 311, Some(11))]), [(1, 0)]);
-    }
+    let (theirs, mut flows) = (handovers.clone(), Vec::new());
+    let is_theirs =
+        move |it: &Flow<L>| it.is_flow() && !it.is_resting() && theirs.contains_key(&it.subscriber());
+    walk::records(node, shard, walk::BETWEEN_PIECES, is_theirs, |_, flow| flows.push(*flow))
+        .await?
+        .then_some(())?;
+    walk::end(node, shard, &flows, move |function, state, flow| {
+        function.end_former(state, &handovers[&flow.subscriber()], flow)
+    })
+    .await
+    .map(drop)
 }

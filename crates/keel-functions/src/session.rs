@@ -1,0 +1,274 @@
+//! Whose session an inside address is in, as RADIUS has reported it. That decides which flows a report ends, so it is a record of
+//! the subscriber's shard. From format 16 on.
+//!
+//! Sessions at one address never overlap, but their reports can be lost, repeated or late. The record has the latest session, and the
+//! ids of some that are over. A report about one of those ends nothing. One about an unknown session is placed by its times.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use keel_state::{ShardTime, Side, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::flow::{Class, Typed, contents};
+use crate::{Flow, Layout, Middlebox, State, SubscriberId};
+
+/// It sets these records apart from the others of their class.
+const PROTOCOL: u8 = 1;
+/// RADIUS counts whole seconds.
+const SECOND_MS: i64 = 1000;
+/// A report that is no later than this is taken to be about the present.
+const PROMPT_MS: i64 = 2 * SECOND_MS;
+/// After its last report. That of a session which has not stopped also stays for as long as its subscriber has flows.
+const LIFETIME: Duration = ShardTime::MAX_SPAN;
+const LIFETIME_IF_STOPPED: Duration = Duration::from_hours(24);
+/// In place of an account's digest.
+const NOBODY: u32 = 0;
+
+/// A report's Acct-Status-Type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum SessionEvent {
+    Start,
+    Interim,
+    Stop,
+}
+
+/// What one accounting message says of one subscriber.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SessionReport {
+    /// What has happened.
+    pub event: SessionEvent,
+    /// A digest of the session's NAS, id and account.
+    pub session: u32,
+    /// A digest of the account.
+    pub account: u32,
+    /// When, in milliseconds since 1970. It is too late if the message was delayed and does not say so.
+    pub time_ms: i64,
+    /// When the message came.
+    pub came_ms: i64,
+    /// When it happened by the NAS's own clock, in seconds, if it says.
+    pub stamp_s: Option<u32>,
+    /// For how long the session had lasted, if it says.
+    pub age_s: Option<u32>,
+}
+
+impl SessionReport {
+    /// The latest that its session can have begun.
+    fn began_ms(&self) -> i64 {
+        self.time_ms.saturating_sub(SECOND_MS * i64::from(self.age_s.unwrap_or(0)))
+    }
+}
+
+contents! {
+    #[derive(Debug, PartialEq)]
+    struct Session {
+        /// The latest that it can have begun.
+        began_ms: i64,
+        /// The latest of its reports' stamps, or 0.
+        stamp_s: u32,
+        /// Not 0 once it has.
+        has_stopped: u32,
+        deadline: ShardTime,
+        id: u32,
+        /// Whose flows the subscriber may have, or [`NOBODY`].
+        account: u32,
+        /// Sessions that are over, the last to be heard of first.
+        past: [u32; 4],
+    }
+}
+
+/// Which of a subscriber's flows are a former customer's. The later variant covers more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Former {
+    /// Those that have been silent since this time. The others may be the next customer's.
+    SilentSince(i64),
+    All,
+}
+
+impl Former {
+    /// For an address that changed hands at about `time_ms`.
+    fn at(time_ms: i64, rounding_ms: i64, report: &SessionReport) -> Self {
+        match report.came_ms.saturating_sub(time_ms) <= PROMPT_MS {
+            true => Self::All,
+            false => Self::SilentSince(time_ms.saturating_add(rounding_ms)),
+        }
+    }
+}
+
+impl Session {
+    /// The record after a `report`, and the flows that must end before it is stored.
+    fn after(known: Option<Self>, report: &SessionReport) -> (Self, Option<Former>) {
+        let is_stop = report.event == SessionEvent::Stop;
+        let (session, former) = match known {
+            None => (Self::begun_by(report, [0; _]), None),
+            Some(known) if known.id == report.session && known.has_stopped == 0 => {
+                let began_ms = report.began_ms().min(known.began_ms);
+                let stamp_s = report.stamp_s.unwrap_or(0).max(known.stamp_s);
+                (Self { began_ms, stamp_s, ..known }, None)
+            }
+            Some(known) if known.id == report.session && known.is_begun_again_by(report) => {
+                (Self::begun_by(report, known.past), None)
+            }
+            Some(known) if known.id == report.session || { known.past }.contains(&report.session) => {
+                return (known, None);
+            }
+            Some(known) if !known.is_followed_by(report) => {
+                let past = if is_stop { known.past_with(report.session) } else { known.past };
+                return (Self { past, ..known }, None);
+            }
+            Some(known) => {
+                let next = Self::begun_by(report, known.past_with(known.id));
+                let is_stop_missing = ![NOBODY, next.account].contains(&{ known.account });
+                let former = Former::at(next.began_ms, -SECOND_MS, report);
+                (next, (is_stop_missing && report.age_s.is_some()).then_some(former))
+            }
+        };
+        if !is_stop {
+            return (session, former);
+        }
+        let former = Former::at(report.time_ms, SECOND_MS, report);
+        let account = if former == Former::All { NOBODY } else { session.account };
+        (Self { has_stopped: 1, account, ..session }, Some(former))
+    }
+
+    fn begun_by(report: &SessionReport, past: [u32; 4]) -> Self {
+        Self {
+            began_ms: report.began_ms(),
+            stamp_s: report.stamp_s.unwrap_or(0),
+            has_stopped: 0,
+            deadline: ShardTime::default(),
+            id: report.session,
+            account: report.account.max(NOBODY + 1),
+            past,
+        }
+    }
+
+    fn past_with(&self, id: u32) -> [u32; 4] {
+        let [first, second, third, _] = self.past;
+        [id, first, second, third]
+    }
+
+    /// How much later than this session's last report another is, if the NAS has stamped both.
+    fn lead_s_of(&self, report: &SessionReport) -> Option<i64> {
+        report.stamp_s.filter(|_| self.stamp_s != 0).map(|it| i64::from(it) - i64::from(self.stamp_s))
+    }
+
+    /// A NAS that has restarted may use the ids of stopped sessions again.
+    fn is_begun_again_by(&self, report: &SessionReport) -> bool {
+        let is_later = report.time_ms > self.began_ms.saturating_add(SECOND_MS);
+        report.event == SessionEvent::Start && self.lead_s_of(report).map_or(is_later, |lead_s| lead_s > 0)
+    }
+
+    /// Whether a report about an unknown session is of one that has had the address after this one.
+    ///
+    /// A Stop that shows no order is taken for a late one. If it was not, the flows end when the next customer is heard of.
+    fn is_followed_by(&self, report: &SessionReport) -> bool {
+        match self.lead_s_of(report) {
+            Some(lead_s) if lead_s != 0 => lead_s > 0,
+            _ if self.has_stopped != 0 => report.time_ms >= self.began_ms,
+            _ if report.event == SessionEvent::Stop && report.age_s.is_none() => false,
+            _ => report.began_ms() >= self.began_ms,
+        }
+    }
+}
+
+/// Why reports are not stored yet.
+#[derive(Clone, Copy, Debug)]
+pub enum Obstacle {
+    /// The shard has its part of `subscribers.max_sessions`.
+    NoRoom,
+    /// Each of the subscriber's flows must first be shown to [`Middlebox::end_former`].
+    Flows(Handover),
+}
+
+/// The ending of a former customer's flows. It is void once another report has changed the record that it was judged by, so no
+/// report ends the flows of a customer whose own has been stored meanwhile.
+#[derive(Clone, Copy, Debug)]
+pub struct Handover {
+    known: Option<Session>,
+    silent_since: Option<ShardTime>,
+}
+
+impl<L: Layout> Flow<L> {
+    /// Whether the record is that of a subscriber's RADIUS session.
+    pub fn is_session(&self) -> bool {
+        self.class() == Class::Counters && self.protocol_number() == PROTOCOL
+    }
+}
+
+impl<L: Layout> Middlebox<L> {
+    /// Stores what these `reports` say, in their order. If that has needed a [`Handover`], pass it once it is `done`.
+    pub fn note_session(
+        &self,
+        state: &mut State<'_, L>,
+        subscriber: SubscriberId,
+        reports: &[SessionReport],
+        done: Option<&Handover>,
+    ) -> Result<(), Obstacle> {
+        let (slot, known) = find(state, subscriber).unzip();
+        if known.is_none() && state.derived().vacant_sessions() == 0 {
+            return Err(Obstacle::NoRoom);
+        }
+        let take = |(session, so_far): (_, Option<Former>), report| {
+            let (session, former) = Session::after(session, report);
+            (Some(session), so_far.max(former))
+        };
+        let (Some(session), former) = reports.iter().fold((known, None), take) else { return Ok(()) };
+        if let Some(former) = former
+            && state.derived().has_subscriber(subscriber)
+            && done.is_none_or(|it| it.known != known)
+        {
+            let silent_since = match former {
+                Former::All => None,
+                Former::SilentSince(time_ms) => {
+                    let ago_ms = (self.calendar_ms() as i64)
+                        .saturating_sub(time_ms)
+                        .clamp(0, LIFETIME.as_millis() as i64);
+                    Some(state.now().plus_millis((ago_ms as u32).wrapping_neg()))
+                }
+            };
+            return Err(Obstacle::Flows(Handover { known, silent_since }));
+        }
+        let deadline =
+            state.now().after(if session.has_stopped == 0 { LIFETIME } else { LIFETIME_IF_STOPPED });
+        let record = Typed::new(keys_of(subscriber), Session { deadline, ..session });
+        state.put_even_if_full(slot, &record).map(drop).ok_or(Obstacle::NoRoom)
+    }
+
+    /// [Ends](Self::end) a flow of the `handover`'s subscriber, if it is the former customer's.
+    pub fn end_former(&mut self, state: &mut State<'_, L>, handover: &Handover, flow: &Flow<L>) -> bool {
+        let Some((_, flow)) = crate::mapping::find(state, Side::Inside, flow) else { return false };
+        let is_silent = |since| self.plan().idle_ms(state.now(), &flow) >= state.now().millis_since(since);
+        handover.silent_since.is_none_or(is_silent)
+            && find(state, flow.subscriber()).map(|(_, session)| session) == handover.known
+            && self.end(state, &flow)
+    }
+}
+
+/// For a record that is due.
+pub(crate) fn time_out<L: Layout>(state: &mut State<'_, L>, slot: Slot, record: Flow<L>) {
+    let [high, low] = [record.as_ipv4().inside(), record.as_ipv4().remote()].map(|it| it.ip().to_bits());
+    let subscriber = SubscriberId::from_bits(u64::from(high) << u32::BITS | u64::from(low));
+    let is_wanted = Typed::<Session, L>::of(record).contents().account != NOBODY
+        && state.derived().has_subscriber(subscriber)
+        && state.derived().keeps_sessions();
+    match is_wanted {
+        true => state.update(slot, &record.with_deadline(state.now().after(LIFETIME_IF_STOPPED))),
+        false => state.remove(slot),
+    }
+}
+
+/// Without its deadline, which is no part of what it says.
+fn find<L: Layout>(state: &mut State<'_, L>, subscriber: SubscriberId) -> Option<(Slot, Session)> {
+    let (slot, record) = Typed::<Session, L>::find(state, Side::Inside, &keys_of(subscriber))?;
+    Some((slot, Session { deadline: ShardTime::default(), ..record.contents() }))
+}
+
+/// Both keys have all the bits of the subscriber, of whatever family.
+fn keys_of<L: Layout>(subscriber: SubscriberId) -> Flow<L> {
+    let bits = subscriber.to_bits();
+    let [high, low] =
+        [bits >> u32::BITS, bits].map(|it| SocketAddrV4::new(Ipv4Addr::from_bits(it as u32), 0));
+    Flow::aside(Class::Counters, PROTOCOL, [high, high, low])
+}

@@ -1,0 +1,273 @@
+//! RADIUS reports end a former customer's flows, and never the present one's.
+
+use std::net::SocketAddrV4;
+
+use keel_functions::SessionEvent::{Interim, Start, Stop};
+use keel_functions::{Flow, Handover, Obstacle, SessionEvent, SessionReport, SubscriberId};
+use keel_state::ShardId;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::rig::{CALENDAR_MS, Rig};
+use crate::wire::{self, CLIENT};
+
+const ROOM: &str = "subscribers.max_sessions = 10\ntimeouts.udp_s = 7000";
+
+/// One inside address, with a calendar that runs.
+struct Line {
+    rig: Rig,
+    now_s: i64,
+    subscriber: SubscriberId,
+}
+
+impl Line {
+    fn new(changes: &str) -> Self {
+        Self { rig: Rig::new(changes), now_s: 0, subscriber: (*CLIENT.ip()).into() }
+    }
+
+    fn wait(&mut self, seconds: i64) {
+        self.rig.pair.advance(std::time::Duration::from_secs(seconds as u64));
+        self.now_s += seconds;
+    }
+
+    fn now_ms(&self) -> i64 {
+        CALENDAR_MS as i64 + 1000 * self.now_s
+    }
+
+    /// One with none of the three times.
+    fn bare(&self, customer: u32, event: SessionEvent) -> SessionReport {
+        let (now, age_s) = (self.now_ms(), (event == Start).then_some(0));
+        SessionReport {
+            event,
+            session: customer,
+            account: customer,
+            time_ms: now,
+            came_ms: now,
+            stamp_s: None,
+            age_s,
+        }
+    }
+
+    fn aged(&self, customer: u32, event: SessionEvent, age_s: u32) -> SessionReport {
+        SessionReport { age_s: Some(age_s), ..self.bare(customer, event) }
+    }
+
+    fn offer(&mut self, report: SessionReport, done: Option<&Handover>) -> Result<(), Obstacle> {
+        let (mut outcome, subscriber, now_ms) = (None, self.subscriber, self.now_ms());
+        self.rig.pair.transact(ShardId(0), |function, state| {
+            function.set_calendar(now_ms as u64);
+            outcome = Some(function.note_session(state, subscriber, &[report], done));
+        });
+        outcome.unwrap()
+    }
+
+    fn walk(&mut self, handover: &Handover) {
+        let subscriber = self.subscriber;
+        for flow in self.rig.records().iter().filter(|it| it.is_flow() && it.subscriber() == subscriber) {
+            self.rig
+                .pair
+                .transact(ShardId(0), |function, state| _ = function.end_former(state, handover, flow));
+        }
+    }
+
+    /// As a node does.
+    fn take(&mut self, report: SessionReport) {
+        let report = SessionReport { came_ms: self.now_ms(), ..report };
+        match self.offer(report, None) {
+            Err(Obstacle::Flows(handover)) => {
+                self.walk(&handover);
+                self.offer(report, Some(&handover)).unwrap();
+            }
+            outcome => outcome.unwrap(),
+        }
+    }
+
+    fn hear(&mut self, customer: u32, event: SessionEvent) {
+        self.take(self.bare(customer, event));
+    }
+
+    /// Each customer has a port of its own.
+    fn open(&mut self, customer: u32) {
+        self.rig.open(SocketAddrV4::new(*CLIENT.ip(), customer as u16)).unwrap();
+    }
+
+    /// The customers whose flows live.
+    fn live(&self) -> Vec<u32> {
+        let flows = self.rig.records().into_iter().filter(|it| it.is_flow() && !it.is_resting());
+        let mut ports = Vec::from_iter(flows.map(|it| u32::from(it.inside().port())));
+        ports.sort_unstable();
+        ports
+    }
+
+    /// The shard goes to a node that has only what a new copy is sent.
+    fn move_away(&mut self) {
+        self.rig.pair.refill_backup();
+        self.rig.take_over();
+    }
+}
+
+#[test]
+fn no_repeat_ends_the_next_customers_flows_wherever_the_shard_goes() {
+    let mut line = Line::new(ROOM);
+    for customer in 1..=5 {
+        line.hear(customer, Start);
+        line.open(customer);
+        line.wait(5);
+        line.move_away();
+        for event in [Stop, Start, Interim, Stop] {
+            (1..customer).for_each(|earlier| line.hear(earlier, event));
+        }
+        assert_eq!(line.live(), [customer]);
+        // Every other Stop is missing.
+        if customer % 2 == 1 {
+            line.hear(customer, Stop);
+            assert_eq!(line.live(), [0; 0]);
+        }
+    }
+    line.open(6);
+    line.hear(5, Stop);
+    assert_eq!(line.live(), [6]);
+}
+
+#[test]
+fn the_stop_of_an_unknown_session_is_placed_by_its_times() {
+    for (age_s, delay_s, is_ended) in
+        [(Some(9), 0, true), (Some(11), 0, false), (Some(0), 11, false), (None, 0, false)]
+    {
+        let mut line = Line::new(ROOM);
+        line.hear(1, Start);
+        line.open(1);
+        line.wait(10);
+        line.take(SessionReport { age_s, time_ms: line.now_ms() - 1000 * delay_s, ..line.bare(2, Stop) });
+        assert_eq!(line.live().is_empty(), is_ended, "{age_s:?}, {delay_s}");
+        line.hear(3, Start);
+        assert_eq!(line.live(), [0; 0]);
+    }
+}
+
+#[test]
+fn a_session_may_get_its_address_long_after_it_began() {
+    let mut line = Line::new(ROOM);
+    let stamped =
+        |report: SessionReport| SessionReport { stamp_s: Some((report.time_ms / 1000) as u32), ..report };
+    line.take(stamped(line.bare(1, Start)));
+    line.wait(10);
+    line.take(stamped(line.aged(2, Interim, 5000)));
+    line.open(2);
+    line.take(stamped(line.aged(2, Stop, 5000)));
+    assert_eq!(line.live(), [0; 0]);
+}
+
+#[test]
+fn an_account_keeps_its_flows_in_a_new_session_and_an_id_may_be_used_again() {
+    let mut line = Line::new(ROOM);
+    line.hear(1, Start);
+    line.open(1);
+    line.take(SessionReport { account: 1, ..line.bare(2, Start) });
+    line.hear(1, Stop);
+    assert_eq!(line.live(), [1]);
+    for _ in 0..2 {
+        line.hear(2, Stop);
+        assert_eq!(line.live(), [0; 0]);
+        line.wait(5);
+        line.hear(2, Start);
+        line.open(2);
+    }
+}
+
+#[test]
+fn a_late_stop_leaves_the_flows_in_use_until_the_next_start() {
+    let mut line = Line::new(ROOM);
+    line.hear(1, Start);
+    line.open(1);
+    let stop = line.bare(1, Stop);
+    line.wait(5);
+    line.open(2);
+    line.take(stop);
+    assert_eq!(line.live(), [2]);
+    line.hear(3, Start);
+    assert_eq!(line.live(), [0; 0]);
+}
+
+#[test]
+fn a_walk_that_another_report_has_overtaken_ends_nothing() {
+    let mut line = Line::new(ROOM);
+    line.hear(1, Start);
+    line.open(1);
+    let stop = line.bare(1, Stop);
+    let Err(Obstacle::Flows(slow)) = line.offer(stop, None) else { panic!("it has a flow to end") };
+    line.hear(2, Start);
+    line.open(2);
+    line.walk(&slow);
+    line.offer(stop, Some(&slow)).unwrap();
+    assert_eq!(line.live(), [2]);
+}
+
+/// A BNG that dates its messages, behind a network that loses, repeats and delays them at will.
+#[test]
+fn in_any_order_the_present_customer_loses_nothing_and_the_others_keep_nothing() {
+    for seed in 0..200 {
+        let (mut random, mut line, mut sent) = (StdRng::seed_from_u64(seed), Line::new(ROOM), Vec::new());
+        let mut is_any_heard = false;
+        for customer in 1..=12 {
+            for (event, age_s) in [(Start, 0), (Interim, 4), (Stop, 8)] {
+                let report = line.aged(customer, event, age_s);
+                let stamp_s = (seed % 2 == 0).then_some((report.time_ms / 1000) as u32);
+                sent.push(SessionReport { stamp_s, ..report });
+                if random.random_bool(0.5) {
+                    line.take(sent[sent.len() - 1]);
+                    let is_clean = line.live().iter().all(|&it| it >= customer + u32::from(event == Stop));
+                    assert!(is_clean || !is_any_heard && event != Stop, "seed {seed}: {:?}", line.live());
+                    is_any_heard = true;
+                }
+                if event == Start {
+                    line.open(customer);
+                }
+                line.wait(4);
+                for _ in 0..random.random_range(0..3) {
+                    line.take(sent[random.random_range(0..sent.len())]);
+                }
+                assert!(event == Stop || line.live().contains(&customer), "seed {seed}");
+                // Nothing can be known of a customer of whom no message has come.
+                if event == Stop && line.live().contains(&customer) {
+                    line.take(sent[sent.len() - 1 - random.random_range(0..3)]);
+                    is_any_heard = true;
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn sessions_and_flows_each_have_their_own_room() {
+    let fill = |rig: &mut Rig| (1..).find(|&n| rig.open(wire::subscriber(n, 5000)).is_err());
+    let without = fill(&mut Rig::new("flows.max = 100"));
+    for is_full_first in [true, false] {
+        let mut line = Line::new(&format!("{ROOM}\nflows.max = 100"));
+        if is_full_first {
+            assert_eq!(fill(&mut line.rig), without);
+        }
+        for n in 1..=11 {
+            line.subscriber = (*wire::subscriber(n, 0).ip()).into();
+            assert_eq!(line.offer(line.bare(n, Start), None).is_ok(), n <= 10);
+        }
+        assert_eq!(fill(&mut line.rig), without);
+    }
+}
+
+#[test]
+fn a_session_is_kept_while_it_has_flows_and_for_a_day_after_its_stop() {
+    let mut line = Line::new("subscribers.max_sessions = 10\ntimeouts.udp_s = 90000");
+    let sessions = |line: &Line| line.rig.records().into_iter().filter(Flow::is_session).count();
+    line.hear(1, Start);
+    for _ in 0..15 {
+        line.open(1);
+        line.wait(86_400);
+    }
+    assert_eq!((sessions(&line), line.live()), (1, vec![1]));
+    line.hear(1, Stop);
+    line.wait(86_300);
+    assert_eq!(sessions(&line), 1);
+    line.wait(200);
+    assert_eq!(sessions(&line), 0);
+}
