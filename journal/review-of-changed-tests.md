@@ -176,7 +176,7 @@ Each group was read by the independent test of its fixes. Tests that only became
 | The simulator's aged counts of packets, which start short of 2^47 | The count lost a bit | Yes |
 | `partial_outages`, whose backup now uses format 15 too | Yes | Yes |
 
-Of the four earlier changes that nobody had read (K62), the seeds, the short delta and the 700,000 are as strict as before. **The audit's timeout of an hour for NAT64 is weaker.**
+Of the four earlier changes that nobody had read, the seeds, the short delta and the 700,000 are as strict as before. **The audit's timeout of an hour for NAT64 is weaker.**
 
 ### What was put back
 
