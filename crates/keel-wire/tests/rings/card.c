@@ -101,7 +101,7 @@ int rte_eth_dev_rss_reta_update(uint16_t port, struct rte_eth_rss_reta_entry64 *
     unsigned shares[32] = {0}, reach = profile()->hashed_queues ?: RTE_DIM(shares);
     for (unsigned at = 0; at < entries; at++) shares[table[at / 64].reta[at % 64] % reach] += table[at / 64].mask >> at % 64 & 1;
     struct rte_eth_conf conf;
-    rte_eth_dev_conf_get(port, &conf);
+    if (rte_eth_dev_conf_get(port, &conf) < 0) return -ENODEV;
     if (conf.rxmode.mq_mode != RTE_ETH_MQ_RX_RSS || !(conf.rx_adv_conf.rss_conf.rss_hf & RTE_ETH_RSS_IPV4)) return -ENOTSUP;
     NOTE("%u: RSS shares %u %u %u, offloads %#lx\n", port, shares[0], shares[1], shares[2], conf.rxmode.offloads);
     return 0;
