@@ -38,6 +38,11 @@ pub(crate) const VXLAN_PORT: u16 = 4789;
 /// The first for private use (RFC 6996). Nodes and routers share it.
 pub(crate) const AUTONOMOUS_SYSTEM: u32 = 64_512;
 
+/// For BGP from the nodes' own addresses, which is external on the inside, and internal on the outside.
+pub(crate) fn router_asn(side: Side) -> u32 {
+    if side == Side::Inside { 4_200_000_001 } else { AUTONOMOUS_SYSTEM }
+}
+
 /// One of the two bridges that every node is plugged into.
 #[derive(Clone, Copy, Debug)]
 pub enum Network {

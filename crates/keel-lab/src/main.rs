@@ -143,6 +143,9 @@ struct Up {
     /// Filter IPv6 too: each /56 of 2001:db8:100::/40 is a subscriber, the servers are 2001:db8:f00::/48, NAT64 has 2001:db8:64::/96, and DS-Lite ends at 2001:db8:af::1
     #[arg(long)]
     ipv6: bool,
+    /// The routers run this, have no static route, and learn theirs from the nodes by BGP
+    #[arg(long, conflicts_with = "steering")]
+    bgp: Option<keel_lab::cluster::Routing>,
     /// Change every node's configuration, as in node.workers=2
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<Setting>,
@@ -225,6 +228,7 @@ impl Up {
             steering,
             fencing,
             ipv6,
+            bgp,
             settings,
         } = self;
         let direct = steering == Steering::Direct;
@@ -243,6 +247,7 @@ impl Up {
             direct,
             fencing,
             ipv6,
+            bgp,
             ..Spec::new(nodes)?
         };
         let lab = Lab::up(&name, &spec)?;

@@ -6,6 +6,7 @@ use keel_io::Instruction::{Byte, Short, SourceAddress, Word};
 use keel_io::{Instruction, choose_if};
 use keel_packet::{Protocol, bfd, ethernet, ipv6, ndp};
 
+use crate::bgp;
 use crate::discovery::Ends;
 use crate::frames::FRAMING;
 use crate::settings::{Network, Router, Wire};
@@ -36,7 +37,7 @@ impl<'a> Classifier<'a> {
         distinct.flat_map(|(_, session)| rules(session)).collect()
     }
 
-    /// The same for a router's ARP and neighbour discovery, and for BFD from a router that does not know the session yet.
+    /// The same for a router's ARP, neighbour discovery and BGP, and for BFD from a router that does not know the session yet.
     pub fn discovery(&self, choice: u32) -> Vec<Instruction> {
         let rules = |(_, network, router, ends)| match ends {
             Ends::V4 { .. } => {
@@ -49,7 +50,26 @@ impl<'a> Classifier<'a> {
             ]
             .concat(),
         };
-        self.wire.sessions().flat_map(rules).collect()
+        let with_bgp = self.wire.sessions().filter(|(_, _, router, _)| router.asn.is_some());
+        let bgp = with_bgp.flat_map(|(_, _, router, ends)| self.bgp(router, ends, choice));
+        self.wire.sessions().flat_map(rules).chain(bgp).collect()
+    }
+
+    fn bgp(&self, router: &Router, ends: Ends, choice: u32) -> Vec<Instruction> {
+        let (ip, tcp) = (self.payload, Protocol::Tcp as u8);
+        let fields = match ends {
+            Ends::V4 { own, .. } => [
+                (Short(ip + 8), u16::from_be_bytes([bgp::TTL, tcp]).into()),
+                (Word(ip + 16), own.into()),
+                (Short(ip + 20), bgp::PORT.into()),
+            ],
+            Ends::V6 { own, .. } => [
+                (Short(ip + 6), u16::from_be_bytes([tcp, bgp::TTL]).into()),
+                last_word(ip + 24, own),
+                (Short(ip + 40), bgp::PORT.into()),
+            ],
+        };
+        self.frame_from(router, ends.ether_type(), &fields, choice)
     }
 
     fn ndp(&self, kind: ndp::Kind, target: Ipv6Addr, router: &Router, choice: u32) -> Vec<Instruction> {

@@ -17,7 +17,7 @@ use crate::known_headers::KnownHeaders;
 use crate::senders::Senders;
 use crate::settings::{RealmNumbers, Wire};
 
-/// ARP or neighbour discovery, or a BFD packet or an echo for the node itself.
+/// ARP or neighbour discovery, or BFD, BGP or an echo for the node itself.
 #[derive(Debug)]
 pub struct LinkFrame {
     pub(super) side: Side,
@@ -397,12 +397,13 @@ impl Network {
         (self.ipv6_address? != ipv6::addresses(payload)?.1).then(|| (self.side, ipv6::trim(payload)))
     }
 
-    /// Gives any other frame to `link`, if it is ARP, neighbour discovery or BFD.
+    /// Gives any other frame to `link`, if it is ARP, neighbour discovery, BFD or BGP.
     fn take_other(&self, frame: Frame<'_>, link: &mut impl FnMut(LinkFrame)) -> Result<(), Counter> {
         let ours = frame.destination == self.mac;
         match frame.ether_type {
             ethernet::IPV4 if ours && Control::parse_ip(frame.payload).is_some() => {}
             ethernet::IPV4 if ours && Echo::parse_ip(frame.payload).is_some() => {}
+            ethernet::IPV4 | ethernet::IPV6 if ours && crate::bgp::is_segment(frame.payload) => {}
             // The kernel sees only the first frame of a train, so the rest must not be able to flood the control thread.
             ethernet::IPV4 if ours => return Err(Counter::FramesIgnored),
             ethernet::ARP => {}

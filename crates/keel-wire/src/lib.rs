@@ -1,9 +1,10 @@
 //! The wire: Ethernet frames to and from the routers, in VXLAN, through AF_XDP or DPDK, or on memif, and sealed datagrams between nodes.
 //!
-//! Workers have an [`Ingress`] and an [`Egress`]. ARP and BFD belong to [`Neighbours`], on a thread and sockets
+//! Workers have an [`Ingress`] and an [`Egress`]. ARP, BFD and BGP belong to [`Neighbours`], on a thread and sockets
 //! of their own, so that a flood of packets cannot make the routers think that the node is dead.
 
 mod beacon_seals;
+mod bgp;
 mod bind;
 mod claimants;
 mod classify;

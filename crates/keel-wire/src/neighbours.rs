@@ -1,4 +1,4 @@
-//! ARP, neighbour discovery, BFD and echoes with the routers.
+//! ARP, neighbour discovery, BFD, echoes and BGP with the routers.
 //!
 //! A router that carries both families is a neighbour twice, with a session in each (RFC 5881, 2). Echoes and beacons test the
 //! link that the two share, and are sent only in IPv4.
@@ -17,6 +17,7 @@ use keel_state::{Cut, Member, Prefixes, Side, Time};
 use tracing::{info, warn};
 
 use super::beacon_seals::BeaconSeals;
+use super::bgp::{self, Peering, Speaker};
 use super::claimants::{Candidate, Claimants};
 use super::discovery::{Discovery, Ends};
 use super::frames::{NextHop, framing, mac_for};
@@ -26,7 +27,7 @@ use super::link_load::Load;
 use super::neighbour_sockets::{LinkQueues, NeighbourSockets};
 use super::signs::{Signs, Standing};
 use super::sockets::Exit;
-use crate::settings::{BfdTimers, Network, Router, Wire};
+use crate::settings::{BfdTimers, Network, Router, Wire, everywhere};
 
 /// How often a router is asked for its Ethernet address while its BFD is down. BFD's own frames carry it after that,
 /// and the router is told this node's as often.
@@ -87,6 +88,7 @@ struct Neighbour {
     /// As of the last [check](Neighbours::check_links), if BFD is down.
     standing: Standing,
     link: LinkCheck,
+    bgp: Option<Speaker>,
 }
 
 /// The node's dealings with all its routers.
@@ -160,6 +162,9 @@ impl Neighbours {
                 tag: tag_of(side, router.routes_by(ends)),
                 standing: Standing::Lost,
                 link: LinkCheck::default(),
+                bgp: wire.asn.zip(router.asn).map(|(own_asn, router_asn)| {
+                    Speaker::new(Peering { ends, id: network.address, own_asn, router_asn })
+                }),
             };
         Self {
             neighbours: wire.sessions().zip(&sockets.discriminators).map(neighbour).collect(),
@@ -199,6 +204,13 @@ impl Neighbours {
                 None => {}
             }
             return;
+        }
+        if frame.ether_type != ethernet::ARP && bgp::is_segment(&frame.payload) {
+            let from_there = self
+                .neighbours
+                .iter_mut()
+                .filter(|it| it.side == frame.side && it.hop.mac == Some(frame.source));
+            return from_there.filter_map(|it| it.bgp.as_mut()).for_each(|it| it.handle(now, &frame.payload));
         }
         let (sender, target, is_question, control) = match Discovery::parse(frame.ether_type, &frame.payload)
         {
@@ -255,6 +267,14 @@ impl Neighbours {
         if let Some(control) = control.filter(|_| is_believed) {
             neighbour.session.handle(since_start(now), &control);
             neighbour.signs.is_turned_off = control.state == State::AdminDown;
+        }
+    }
+
+    /// Has BGP announce a default route inside, and these `outside`.
+    pub fn announce(&mut self, outside: &[IpNet]) {
+        for Neighbour { side, bgp, .. } in &mut self.neighbours {
+            let routes = if *side == Side::Inside { &everywhere()[..] } else { outside };
+            bgp.iter_mut().for_each(|it| it.set_routes(routes));
         }
     }
 
@@ -443,6 +463,17 @@ impl Neighbours {
         })
     }
 
+    /// One for each BGP session that has failed.
+    pub fn bgp_warnings(&self) -> impl Iterator<Item = String> {
+        self.neighbours.iter().filter_map(|it| {
+            let (router, trouble) = (it.ends.router(), it.bgp.as_ref()?.trouble()?);
+            Some(format!(
+                "BGP with router {router} is down, since {trouble}; check its neighbour {}",
+                it.ends.own()
+            ))
+        })
+    }
+
     /// What the operator should know of the links.
     pub fn link_warnings(&self) -> impl Iterator<Item = String> {
         const REMEDY: &str = "check it for errors, its speed, and that it carries `wire.mtu`";
@@ -537,6 +568,11 @@ impl Neighbours {
             if now >= neighbour.ask_at {
                 neighbour.ask_at = now + ASK_AGAIN;
                 neighbour.refresh_address(&mut *self.sockets.queues);
+            }
+            if let Some((bgp, mac)) = neighbour.bgp.as_mut().zip(neighbour.hop.mac) {
+                for packet in bgp.run(now, up) {
+                    neighbour.send(&mut *self.sockets.queues, mac, neighbour.ends.ether_type(), 0, &packet);
+                }
             }
         }
         let is_routed = self.has_router_on_each_side();

@@ -252,7 +252,8 @@ fn the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it() {
             let first = &mut wire.inside.routers[0];
             first.routes = vec![first_routes.parse().unwrap()];
             let (address, routes) = ([203, 0, 113, 2].into(), vec!["100.96.0.0/11".parse().unwrap()]);
-            let silent = Router { tunnel: first.tunnel, address, ipv6_address: None, routes, echoes: true };
+            let silent =
+                Router { tunnel: first.tunnel, address, ipv6_address: None, routes, echoes: true, asn: None };
             wire.inside.routers.push(silent);
         });
         for _ in 0..200 {

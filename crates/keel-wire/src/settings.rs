@@ -65,6 +65,8 @@ pub struct Wire {
     /// BFD packets that may be missed.
     #[serde(default = "bfd_multiplier")]
     pub bfd_multiplier: u8,
+    /// The nodes' autonomous system, for BGP with the routers that have an `asn` too.
+    pub asn: Option<u32>,
     /// Towards the subscribers.
     pub inside: Network,
     /// Towards the Internet.
@@ -357,6 +359,8 @@ pub struct Router {
     /// Whether the link to it is tested with BFD echoes.
     #[serde(default = "yes")]
     pub echoes: bool,
+    /// Its autonomous system, if the node is to announce its routes to it by BGP.
+    pub asn: Option<u32>,
 }
 
 impl Router {
@@ -390,6 +394,6 @@ fn bfd_multiplier() -> u8 {
     3
 }
 
-fn everywhere() -> Vec<IpNet> {
+pub(crate) fn everywhere() -> Vec<IpNet> {
     vec![Ipv4Net::default().into(), Ipv6Net::default().into()]
 }

@@ -16,8 +16,8 @@ use super::rings::vlans;
 
 /// Of one tap in one round: a limit under a flood.
 const TAP_READS: usize = 64;
-/// Enough for ARP, for BFD, for a beacon, and for an echo without its padding.
-pub(super) const LINK_FRAME_BYTES: usize = 256;
+/// Enough for ARP, for BFD, for a beacon, for an echo without its padding, and for BGP.
+pub(super) const LINK_FRAME_BYTES: usize = keel_packet::ethernet::HEADER_LEN + crate::bgp::MTU;
 const _: () = assert!(
     keel_packet::ethernet::HEADER_LEN
         + keel_packet::bfd::Echo::SHORTEST as usize

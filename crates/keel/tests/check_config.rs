@@ -82,6 +82,8 @@ fn what_no_machine_could_run_is_refused() {
         ("http://192.0.2.11:2379", "http://:2379", "cluster.etcd"),
         ("http://192.0.2.11:2379", "https://192.0.2.11:2379", "cluster.etcd_tls.ca_file"),
         (r#"prefixes = ["100.64.0.0/10"]"#, "prefixes = ['224.0.0.0/8']", "subscribers.prefixes"),
+        ("# bfd_min_rx_ms = 15", "asn = 64512", "no router has an `asn`"),
+        ("# echoes = true", "asn = 64500", "`wire.asn` is missing"),
         ("[log]", "[log]\ndirectory = ''", "log.directory"),
         ("[log]", "[log]\ndirectory = 'x'\ncollector = ':0'", "log.collector"),
         ("[log]", "[log]\ndirectory = 'x'\ncollector = '198.18.0.5:4739'", "log.collector"),
@@ -93,6 +95,8 @@ fn what_no_machine_could_run_is_refused() {
             expect_refused(&file, words, named);
         }
     }
+    let reserved = [("# bfd_min_rx_ms = 15", "asn = 23456"), ("# echoes = true", "asn = 64500")];
+    expect_refused(&file("anywhere", &reserved), &["check-config"], "`wire.asn` is 23456, which is reserved");
     let shared_ports = (r#"# mapping = "per-flow""#, "mapping = 'endpoint-independent'");
     expect_refused(
         &file("anywhere", &[shared_ports, ("# max = 4000000", "max = 48")]),

@@ -30,6 +30,10 @@ impl Requirements for NodePlan {
         self.plan.policy().subscriber_prefixes()
     }
 
+    fn outside_routes(&self) -> Vec<IpNet> {
+        self.plan.outside_routes()
+    }
+
     fn needs(&self) -> Vec<String> {
         let realms = self.plan.policy().realms();
         let mut needs = chosen([

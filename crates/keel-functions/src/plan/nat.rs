@@ -175,6 +175,12 @@ impl NatPlan {
         self.has(address) && !self.is_released(address)
     }
 
+    /// All such addresses.
+    pub(super) fn owned(&self) -> Addresses {
+        let added = self.added.entries().iter().map(|&(range, _)| range);
+        Addresses::union(self.pool.ranges().copied().chain(added)).without(&self.released)
+    }
+
     #[inline]
     pub fn is_released(&self, address: Ipv4Addr) -> bool {
         self.released.len() > 0 && self.released.contains(address)

@@ -11,7 +11,8 @@ use toml::{Table, toml};
 
 use super::{Setting, Spec, Wire, etcd, etcd_tls, fencing, node_name, rings, wire};
 use crate::addresses::{
-    AFTR, ICMPV6_SOURCE, IPV6_SUBSCRIBERS, NAT64_PREFIX, Network, SUBSCRIBER_LENGTH, Side,
+    AFTR, AUTONOMOUS_SYSTEM, ICMPV6_SOURCE, IPV6_SUBSCRIBERS, NAT64_PREFIX, Network, SUBSCRIBER_LENGTH, Side,
+    router_asn,
 };
 
 const KEY_FILE: &str = "key";
@@ -84,6 +85,9 @@ pub(crate) fn write_configs(directory: &Path, spec: &Spec, hosts: &[Host], route
         if spec.ipv6 {
             add_ipv6(&mut config, node).context("the configuration has no routers")?;
         }
+        if spec.bgp.is_some() {
+            add_bgp(&mut config).context("the configuration has no routers")?;
+        }
         if spec.direct {
             config.insert("bgp".to_owned(), super::bird::section(directory, node).into());
         }
@@ -147,6 +151,15 @@ fn side_config(side: Side, node: usize, routers: &[Router]) -> Table {
         address = (side.node(node).to_string())
         routers = (routers.collect::<Vec<_>>())
     }
+}
+
+fn add_bgp(config: &mut Table) -> Option<()> {
+    let wire = config["wire"].as_table_mut()?;
+    for side in Side::ALL {
+        wire[side.name()]["routers"].get_mut(0)?.as_table_mut()?.extend(toml! { asn = (router_asn(side)) });
+    }
+    wire.extend(toml! { asn = (AUTONOMOUS_SYSTEM) });
+    Some(())
 }
 
 fn add_ipv6(config: &mut Table, node: usize) -> Option<()> {

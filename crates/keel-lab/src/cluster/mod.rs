@@ -73,6 +73,8 @@ pub struct Spec {
     pub function: Function,
     /// Whether Linux routers are to steer each shard to its owner, which takes a BIRD beside each node.
     pub direct: bool,
+    /// What the Linux routers run, if they learn their routes from the nodes by BGP.
+    pub bgp: Option<Routing>,
     /// Whether etcd demands TLS and a certificate of its clients.
     pub etcd_tls: bool,
     /// Whether Keel runs etcd. If not, it is a user's own, with three fixed members behind `keel guard-etcd`.
@@ -105,6 +107,7 @@ impl Spec {
             keel,
             function: Function::Nat,
             direct: false,
+            bgp: None,
             etcd_tls: false,
             manages_etcd: true,
             fencing: false,
@@ -138,6 +141,15 @@ impl Spec {
     }
 }
 
+/// A router's software.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+pub enum Routing {
+    /// BIRD 2.
+    Bird,
+    /// FRRouting.
+    Frr,
+}
+
 /// What later commands need to know of a cluster.
 #[derive(Debug, Serialize, Deserialize)]
 struct Manifest {
@@ -147,6 +159,8 @@ struct Manifest {
     nodes: usize,
     keel: PathBuf,
     direct: bool,
+    #[serde(default)]
+    bgp: Option<Routing>,
     etcd_tls: bool,
     manages_etcd: bool,
     #[serde(default)]
@@ -176,6 +190,7 @@ impl Cluster {
             wire: spec.wire,
             on_sockets: spec.on_sockets.clone(),
             direct: spec.direct,
+            bgp: spec.bgp,
             etcd_tls: spec.etcd_tls,
             manages_etcd: spec.manages_etcd,
             ipv6: spec.ipv6,
@@ -197,6 +212,11 @@ impl Cluster {
         }
         fs::write(site.path(MANIFEST_FILE), serde_json::to_string(&cluster.manifest)?)?;
         Ok(cluster)
+    }
+
+    /// What the routers run, if they learn their routes by BGP.
+    pub fn bgp(&self) -> Option<Routing> {
+        self.manifest.bgp
     }
 
     /// Whether it has IPv6 too.

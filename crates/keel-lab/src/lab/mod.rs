@@ -1,6 +1,7 @@
 //! The lab's second layer: a cluster with a Linux router and a Linux host on each side.
 
 mod balancer;
+mod bgp;
 pub(crate) mod router;
 mod steering;
 

@@ -7,9 +7,12 @@ use keel::router_filter::RouterFilter;
 use keel_node::config::{AnyFunction, Config};
 
 use crate::addresses::{HOST_LINK, Network, OVERLAYS, Side, host, ipv6_host, router_tunnel};
-use crate::cluster::{Cluster, Router, Wire};
+use crate::cluster::{Cluster, Router, Routing, Wire};
 use crate::overlay::Overlay;
 use crate::system::{Daemon, Namespace, Site, command};
+
+/// A metric. FRR takes its first byte for the distance.
+const LAST_RESORT: u32 = 255 << 24;
 
 /// How the nodes know this side's router.
 pub(crate) fn identity(side: Side) -> Router {
@@ -37,15 +40,21 @@ pub(crate) fn build(cluster: &Cluster, side: Side) -> Result<()> {
     if cluster.has_ipv6() {
         add_ipv6(&router, &behind, side)?;
     }
-    start_bird(cluster, &router, side)
+    match cluster.bgp() {
+        None => start_bird(cluster, &router, side, &static_routes(cluster, &router, side)?),
+        Some(Routing::Bird) => start_bird(cluster, &router, side, &super::bgp::for_bird(cluster, side)),
+        Some(Routing::Frr) => super::bgp::start_frr(cluster, &router, side),
+    }
 }
 
 /// Fails unless the router spreads packets over every node.
 pub(crate) fn check_next_hops(cluster: &Cluster, side: Side) -> Result<()> {
     daemon(cluster.site(), side).check_alive()?;
     let router = namespace(cluster.site(), side);
-    let routes = router.ip("route show default")?;
-    let show_ipv6 = || router.run(command("ip").args(["-6", "route", "show", "default"]));
+    // By BGP, the outside has routes only to the pools and the subscribers.
+    let to = if cluster.bgp().is_some() { "table main" } else { "default" };
+    let routes = router.ip(&format!("route show {to}"))?;
+    let show_ipv6 = || router.run(command("ip").args(["-6", "route", "show"]).args(to.split(' ')));
     let ipv6_routes = cluster.has_ipv6().then(show_ipv6).transpose()?;
     let is_missing = |&node: &usize| {
         !routes.contains(&format!("via {} ", side.node(node)))
@@ -61,7 +70,7 @@ pub(crate) fn daemon(site: &Site, side: Side) -> Daemon {
 }
 
 /// No role has a hyphen, or two labs' namespaces could have the same name.
-fn role(side: Side) -> &'static str {
+pub(super) fn role(side: Side) -> &'static str {
     match side {
         Side::Inside => "irouter",
         Side::Outside => "orouter",
@@ -84,7 +93,7 @@ fn add_tunnel(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
     cluster.switch().plug(router, Network::Wire, *tunnel.ip(), &nodes)?;
     // The blackhole lies under BIRD's route. Without it, a router with no node left would answer with ICMP
     // errors, and the hosts would give up on connections that are only stalled.
-    router.ip("route add blackhole default metric 1000")?;
+    router.ip(&format!("route add blackhole default metric {LAST_RESORT}"))?;
     if cluster.wire() != Wire::Vxlan {
         return cluster.plug_router(router, side, address);
     }
@@ -137,7 +146,7 @@ fn add_ipv6(router: &Namespace, behind: &Namespace, side: Side) -> Result<()> {
         "address add {}/64 dev overlay
          address add {near}/64 dev host
          route add {hosts} via {far}
-         route add blackhole ::/0 metric 1000",
+         route add blackhole ::/0 metric {LAST_RESORT}",
         side.ipv6_router(),
     ))?;
     let first = ipv6_host(hosts, 1);
@@ -150,7 +159,8 @@ fn add_ipv6(router: &Namespace, behind: &Namespace, side: Side) -> Result<()> {
     Ok(())
 }
 
-fn start_bird(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
+/// BIRD's protocols for them.
+fn static_routes(cluster: &Cluster, router: &Namespace, side: Side) -> Result<String> {
     let next_hops: String =
         (0..cluster.nodes()).map(|node| format!(" via {} bfd", side.node(node))).collect();
     let ipv6_hops: String =
@@ -160,21 +170,27 @@ fn start_bird(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
 protocol static {{ ipv6; route ::/0{ipv6_hops}; }}"
     );
     let ipv6 = if cluster.has_ipv6() { &ipv6 } else { "" };
+    Ok(format!(
+        "protocol kernel {{ ipv4 {{ export where dest != RTD_UNREACHABLE; }}; }}
+protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
+{ipv6}
+{steering}",
+        steering = super::steering::prepare_router(cluster, router, side)?,
+    ))
+}
+
+fn start_bird(cluster: &Cluster, router: &Namespace, side: Side, protocols: &str) -> Result<()> {
     let config = format!(
         r#"router id {id};
 log stderr all;
 timeformat log "%FT%T.%3f%z";
 protocol device {{}}
-protocol kernel {{ ipv4 {{ export where dest != RTD_UNREACHABLE; }}; }}
 protocol bfd {{
     debug {{ events }};
     interface "overlay" {{ interval 10 ms; multiplier 6; idle tx interval 200 ms; }};
 }}
-protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
-{ipv6}
-{steering}"#,
+{protocols}"#,
         id = side.router(),
-        steering = super::steering::prepare_router(cluster, router, side)?,
     );
     let site = cluster.site();
     let [config_file, socket] = ["conf", "socket"].map(|kind| site.path(&format!("{}.{kind}", role(side))));

@@ -157,6 +157,10 @@ pub(super) fn wire(wire: &Wire) -> Result<()> {
             .map(|it| unicast("wire.listen", it))
             .transpose()?;
     }
+    ensure!(
+        wire.asn.is_none() || wire.routers().any(|(.., router)| router.asn.is_some()),
+        "`wire.asn` is set, but no router has an `asn`; give one to each that speaks BGP"
+    );
     wire.memif.iter().try_for_each(memif)?;
     wire.dpdk.iter().try_for_each(|it| dpdk(wire, it))?;
     for (section, network) in [("wire.inside", &wire.inside), ("wire.outside", &wire.outside)] {
@@ -169,6 +173,7 @@ pub(super) fn wire(wire: &Wire) -> Result<()> {
         );
         unicast(&format!("{section}.address"), network.address)?;
         ipv6_addresses(wire, section, network)?;
+        bgp(wire, section, network)?;
         ensure!(
             !network.routers.is_empty(),
             "`{section}.routers` is empty; add a [[{section}.routers]] section"
@@ -314,6 +319,32 @@ pub fn socket_path(setting: &str, path: &Path) -> Result<()> {
         (1..=LONGEST_SOCKET_PATH).contains(&path.as_os_str().len()),
         "`{setting}` is {path:?}; give a path of 1 to {LONGEST_SOCKET_PATH} bytes"
     );
+    Ok(())
+}
+
+fn bgp(wire: &Wire, section: &str, network: &Network) -> Result<()> {
+    /// RFC 7607, RFC 6793 and RFC 7300.
+    const RESERVED: [u32; 4] = [0, 23_456, 65_535, u32::MAX];
+    for (router, asn) in network.routers.iter().filter_map(|router| Some((router, router.asn?))) {
+        let Some(own) = wire.asn else {
+            anyhow::bail!(
+                "`{section}.routers.asn` is set, but `wire.asn` is missing; give the nodes' AS number"
+            )
+        };
+        for (setting, asn) in [("wire.asn", own), (&format!("{section}.routers.asn"), asn)] {
+            ensure!(
+                !RESERVED.contains(&asn),
+                "`{setting}` is {asn}, which is reserved; private numbers start at 64512"
+            );
+        }
+        let mut ends =
+            router.ipv6_address.into_iter().flat_map(|it| network.ipv6_address.into_iter().chain([it]));
+        if let Some(address) = ends.find(|it| it.is_unicast_link_local()) {
+            anyhow::bail!(
+                "`{section}` has the `ipv6_address` {address}, and BGP needs a next hop that is not link-local; use a global one"
+            );
+        }
+    }
     Ok(())
 }
 

@@ -169,6 +169,11 @@ pub trait Requirements {
         Vec::new()
     }
 
+    /// What the outside routers must send to the nodes, which announce it to those that speak BGP.
+    fn outside_routes(&self) -> Vec<IpNet> {
+        Vec::new()
+    }
+
     /// The settings that its policy needs in every node's own file, each by its name or as a condition such as `wire.inside.vni != 7`.
     fn needs(&self) -> Vec<String> {
         Vec::new()

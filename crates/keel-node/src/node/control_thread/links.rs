@@ -24,6 +24,8 @@ pub(super) struct Links {
     /// Set if the policy has subscribers that those leave out. `keel apply` refuses that, but a node can register just after it has looked.
     missing_route: Option<String>,
     has_ipv6_flows: bool,
+    /// Those of a plan that BGP has not been told of.
+    new_routes: Option<Vec<IpNet>>,
 }
 
 fn has_ipv6_flows(plan: &dyn Plan) -> bool {
@@ -42,6 +44,7 @@ impl Links {
             inside_routes: config.wire.inside_routes(),
             missing_route: None,
             has_ipv6_flows: has_ipv6_flows(&*config.plan),
+            new_routes: Some(config.plan.outside_routes()),
         }
     }
 
@@ -52,6 +55,7 @@ impl Links {
             error!("{words}; until then it gives up its shards");
         }
         (self.missing_route, self.has_ipv6_flows) = (missing, has_ipv6_flows(plan));
+        self.new_routes = Some(plan.outside_routes());
     }
 
     pub fn run(
@@ -61,6 +65,7 @@ impl Links {
         control: &mut Control,
         is_overloaded: bool,
     ) {
+        self.new_routes.take().inspect(|routes| neighbours.announce(routes));
         if now >= self.echo_at {
             self.echo_at = now + self.beat;
             control.set_beacon_ports(neighbours.beacon_ports());
@@ -96,6 +101,7 @@ impl Links {
         neighbours
             .link_warnings()
             .chain(neighbours.bfd_warnings(crate::now()))
+            .chain(neighbours.bgp_warnings())
             .chain(self.missing_route.clone())
             .collect()
     }

@@ -1,0 +1,151 @@
+//! Routers with no static route follow the nodes and the pool by BGP.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use keel_lab::addresses::Side;
+use keel_lab::cluster::{Routing, Wire};
+use keel_lab::system::{Daemon, command, wait};
+use keel_lab::{Cluster, Spec};
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+use crate::apply::apply;
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::{QUIET, TestLab, spec};
+
+const POOL: &str = "198.18.0.0/24";
+const ALL: [usize; 3] = [0, 1, 2];
+/// Only BFD can take a silent node's routes away so soon: BGP would wait for 30 s.
+const BY_BFD: Duration = Duration::from_secs(2);
+
+type Step = fn(&Cluster, usize) -> Result<()>;
+
+#[test]
+fn bird_follows_the_nodes_and_the_pool() -> Result<()> {
+    follow_the_nodes_and_the_pool(Routing::Bird)
+}
+
+#[test]
+fn frr_follows_the_nodes_and_the_pool() -> Result<()> {
+    follow_the_nodes_and_the_pool(Routing::Frr)
+}
+
+#[test]
+fn routes_follow_a_kill_on_every_wire() -> Result<()> {
+    for wire in [Wire::Xdp, Wire::Memif, Wire::Dpdk] {
+        let lab = TestLab::of(&Spec { bgp: Some(Routing::Bird), wire, ipv6: true, ..spec(3, &[])? })?;
+        strike(&lab, &[(1, Cluster::kill, Cluster::restart)]).with_context(|| format!("on {wire:?}"))?;
+    }
+    Ok(())
+}
+
+fn follow_the_nodes_and_the_pool(routing: Routing) -> Result<()> {
+    let lab = TestLab::of(&Spec { bgp: Some(routing), ipv6: true, ..spec(3, &[])? })?;
+    let faults: [(_, Step, Step); 3] = [
+        (0, Cluster::kill, Cluster::restart),
+        (1, |it, node| signal(it, node, Signal::SIGSTOP), |it, node| signal(it, node, Signal::SIGCONT)),
+        (2, Cluster::cut, Cluster::heal),
+    ];
+    strike(&lab, &faults)?;
+
+    // More than fit one update, or the connection's window.
+    let scattered = Vec::from_iter((0..1000).map(|at| format!("198.18.{}.{}", 8 + at / 128, 2 * (at % 128))));
+    let pools = [&[POOL.to_owned(), "198.18.4.0/24".to_owned()], &scattered[..]].concat();
+    apply(&lab, &[&format!("nat.pool={pools:?}")], "--yes")?;
+    expect_routes(&lab, &pools, &ALL)?;
+    apply(&lab, &[], "--yes")?;
+    expect_routes(&lab, &[POOL.to_owned()], &ALL)
+}
+
+fn strike(lab: &TestLab, faults: &[(usize, Step, Step)]) -> Result<()> {
+    let (cluster, traffic, pools) = (lab.cluster(), start_load(lab)?, [POOL.to_owned()]);
+    expect_routes(lab, &pools, &ALL)?;
+    for &(node, fault, repair) in faults {
+        fault(cluster, node)?;
+        let struck = Instant::now();
+        expect_routes(lab, &pools, &Vec::from_iter(ALL.into_iter().filter(|&it| it != node)))?;
+        println!("The routes to node {node} went within {:?}.", struck.elapsed());
+        ensure!(struck.elapsed() < BY_BFD, "the routes to node {node} stayed for {:?}", struck.elapsed());
+        cluster.wait_until_protected_without(node)?;
+        expect_service(&traffic)?;
+        repair(cluster, node)?;
+        lab.wait_until_settled()?;
+        expect_routes(lab, &pools, &ALL)?;
+    }
+    lab.expect_no_warning()?;
+    expect_promises_kept(lab, traffic)
+}
+
+/// Its BFD ends every session at once, and no node is left in the routes until they are back.
+#[test]
+fn routes_soon_return_to_a_router_that_stalled() -> Result<()> {
+    let lab = TestLab::of(&Spec { bgp: Some(Routing::Bird), ipv6: true, ..spec(3, &[])? })?;
+    let (traffic, router) = (start_load(&lab)?, [lab.cluster().site().daemon("orouter")]);
+    for _ in 0..4 {
+        Daemon::signal_all(&router, Signal::SIGSTOP)?;
+        wait::sleep(QUIET)?;
+        Daemon::signal_all(&router, Signal::SIGCONT)?;
+        wait::sleep(QUIET)?;
+        expect_routes(&lab, &[POOL.to_owned()], &ALL)?;
+        lab.wait_until_settled()?;
+    }
+    let logs = String::from_iter(ALL.map(|node| lab.cluster().node_daemon(node).log()));
+    ensure!(logs.contains("it has ended the session") && !logs.contains("does not answer with a TTL"), logs);
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn a_router_in_another_as_is_named_and_gets_no_route() -> Result<()> {
+    let lab = TestLab::of(&Spec { bgp: Some(Routing::Bird), ..spec(3, &[])? })?;
+    let (cluster, file) = (lab.cluster(), lab.cluster().config_file(0));
+    cluster.stop(0)?;
+    std::fs::write(&file, std::fs::read_to_string(&file)?.replace("asn = 4200000001", "asn = 65001"))?;
+    cluster.start_stopped(0)?;
+    lab.expect_warning(
+        "BGP with router 203.0.113.1 is down, since it is in AS 4200000001, and its `asn` is 65001",
+    )?;
+    assert_eq!(routes(&lab, Side::Inside, "-4")?["default"], BTreeSet::from([1, 2]));
+    Ok(())
+}
+
+/// Waits until the routers have exactly the routes that they need, each by these nodes.
+fn expect_routes(lab: &TestLab, pools: &[String], nodes: &[usize]) -> Result<()> {
+    let (default, subscribers) = (["default".to_owned()], ["2001:db8:100::/40".to_owned()]);
+    let all = [
+        (Side::Inside, "-4", &default[..]),
+        (Side::Inside, "-6", &default),
+        (Side::Outside, "-4", pools),
+        (Side::Outside, "-6", &subscribers),
+    ];
+    wait::until(&format!("the routes to lead to nodes {nodes:?}"), || {
+        all.iter().try_for_each(|&(side, family, prefixes)| {
+            let wanted = prefixes.iter().map(|it| (it.clone(), BTreeSet::from_iter(nodes.iter().copied())));
+            let found = routes(lab, side, family)?;
+            ensure!(found == wanted.collect(), "the {} router has {found:?}", side.name());
+            Ok(())
+        })
+    })
+}
+
+/// The kernel's routes that lead to any node, and those nodes.
+fn routes(lab: &TestLab, side: Side, family: &str) -> Result<BTreeMap<String, BTreeSet<usize>>> {
+    let listing = lab.router(side).run(command("ip").args([family, "-json", "route", "show"]))?;
+    let by_nodes = |route: Value| {
+        let (hops, to) = (route.to_string(), route["dst"].as_str()?.to_owned());
+        let leads_to = |address: String| hops.contains(&format!(r#""gateway":"{address}""#));
+        let is_used = |&node: &usize| {
+            leads_to(side.node(node).to_string()) || leads_to(side.ipv6_node(node).to_string())
+        };
+        Some((to, BTreeSet::from_iter(ALL.into_iter().filter(is_used))))
+            .filter(|(_, nodes)| !nodes.is_empty())
+    };
+    Ok(serde_json::from_str::<Vec<Value>>(&listing)?.into_iter().filter_map(by_nodes).collect())
+}
+
+/// To Keel alone. Its server goes on running.
+fn signal(cluster: &Cluster, node: usize, signal: Signal) -> Result<()> {
+    Daemon::signal_all(&[cluster.node_daemon(node)], signal)
+}

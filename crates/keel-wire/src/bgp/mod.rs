@@ -1,0 +1,129 @@
+//! BGP with one router, from the node's own address on the wire.
+//!
+//! The router's BFD for that neighbour is therefore the node's own, and takes its routes away as soon as it would a static
+//! route. The node only announces, and only while that BFD is up. It reads no routes.
+
+mod message;
+mod session;
+mod tcp;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use keel_packet::{ipv4, ipv6};
+use keel_state::Time;
+use tracing::{info, warn};
+
+pub(crate) use self::message::Peering;
+use self::session::Session;
+use self::tcp::Connection;
+pub(crate) use self::tcp::{MTU, PORT, TTL, is_segment};
+
+/// The wait before the next connection doubles between these.
+const SHORTEST_WAIT: Duration = Duration::from_millis(50);
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// For the router to take a connection.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+enum State {
+    /// Until then.
+    Idle(Time),
+    /// Likewise.
+    Connecting(Time),
+    Connected(Session),
+}
+
+pub(crate) struct Speaker {
+    peering: Peering,
+    connection: Connection,
+    state: State,
+    wait: Duration,
+    /// What it announces while BFD is up.
+    routes: BTreeSet<IpNet>,
+    /// Why the last connection ended, until another is established.
+    trouble: Option<String>,
+}
+
+impl Speaker {
+    pub fn new(peering: Peering) -> Self {
+        Self {
+            peering,
+            connection: Connection::new(peering.ends),
+            state: State::Idle(Time::default()),
+            wait: SHORTEST_WAIT,
+            routes: BTreeSet::new(),
+            trouble: None,
+        }
+    }
+
+    /// It leaves out those of the other family.
+    pub fn set_routes(&mut self, routes: &[IpNet]) {
+        let is_ours = |route: &IpNet| route.addr().is_ipv4() == self.peering.ends.is_ipv4();
+        self.routes = routes.iter().map(IpNet::trunc).filter(is_ours).collect();
+        if let State::Connected(session) = &mut self.state {
+            session.note_new_routes();
+        }
+    }
+
+    /// Takes in an IP packet from the router's Ethernet address. It may be of another session.
+    pub fn handle(&mut self, now: Time, packet: &[u8]) {
+        let source = ipv6::addresses(packet).filter(|_| packet[0] >> 4 == 6).map(|(from, _)| from.into());
+        if source.or(ipv4::source(packet).map(Into::into)) == Some(self.peering.ends.router()) {
+            self.connection.handle(now, packet);
+        }
+    }
+
+    /// Returns the IP packets for the router. Call it after any input, and at least at each heartbeat.
+    pub fn run(&mut self, now: Time, has_bfd: bool) -> Vec<Vec<u8>> {
+        if let Err(trouble) = self.advance(now, has_bfd) {
+            self.connection.close(now);
+            self.state = State::Idle(now + self.wait);
+            self.wait = LONGEST_WAIT.min(2 * self.wait);
+            if self.trouble.as_ref() != Some(&trouble) {
+                warn!(router = %self.peering.ends.router(), "BGP is down: {trouble}");
+            }
+            self.trouble = Some(trouble);
+        }
+        self.connection.poll(now)
+    }
+
+    fn advance(&mut self, now: Time, has_bfd: bool) -> Result<(), String> {
+        match self.state {
+            State::Idle(until) if now >= until => {
+                self.connection.connect();
+                self.state = State::Connecting(now + CONNECT_TIMEOUT);
+            }
+            State::Connecting(_) if self.connection.is_established() => {
+                self.state = State::Connected(Session::new(now, self.peering));
+            }
+            State::Connecting(_) if self.connection.is_closed() => {
+                return Err("it refuses the connection".into());
+            }
+            State::Connecting(until) if now >= until => {
+                return Err("it does not answer with a TTL of 255".into());
+            }
+            _ => {}
+        }
+        let State::Connected(session) = &mut self.state else { return Ok(()) };
+        let (was_established, is_open) =
+            (session.is_established(), self.connection.receive(&mut session.input));
+        let outcome = session.run(now, Some(&self.routes).filter(|_| has_bfd));
+        self.connection.send(&mut session.output);
+        if session.is_established() && !was_established {
+            info!(router = %self.peering.ends.router(), "BGP is up");
+            self.trouble = None;
+        }
+        if session.is_established() && has_bfd {
+            self.wait = SHORTEST_WAIT;
+        }
+        outcome.and(is_open.then_some(()).ok_or_else(|| "it has closed the connection".into()))
+    }
+
+    /// Why it is not established, if it has failed.
+    pub fn trouble(&self) -> Option<&str> {
+        self.trouble.as_deref()
+    }
+}
