@@ -7,7 +7,6 @@
 
 mod append;
 mod chunk;
-mod fetches;
 mod free_set;
 mod packet_ref;
 mod pages;
@@ -23,7 +22,6 @@ use zerocopy::FromZeros;
 
 pub use self::append::{append, append_at, append_with, overwrite, shorten};
 pub use self::chunk::{CHUNK_BYTES, Chunk};
-pub use self::fetches::Fetches;
 pub use self::packet_ref::PacketRef;
 use self::pages::PAGE;
 pub use self::pool::{Buffer, Cache, HEADROOM, NoRoom, Pool};

@@ -7,8 +7,8 @@ use etherparse::Ipv4HeaderSlice;
 use keel_functions::{DropReason, Flow, Layout, Middlebox, Note, Occupancy, Parsed, State};
 use keel_state::testing::table_of;
 use keel_state::{
-    Added, BurstFunction, Classified, Exit, Fate, Format, InPlace, NetworkFunction, PacketRef, Plain, Record,
-    ShardId, ShardTime, Side, Slot, Timeout,
+    Added, BurstFunction, Classified, Due, Exit, Expired, Fate, Format, InPlace, NetworkFunction, PacketRef,
+    Plain, Record, ShardId, ShardTime, Side, Slot, Timeout,
 };
 use zerocopy::IntoBytes;
 
@@ -381,21 +381,19 @@ impl<L: Layout> Spy<L> {
             return end(&mut self.middlebox, state, slot);
         }
         let record = state.get(slot);
-        let before = first_line(&record);
         end(&mut self.middlebox, state, slot);
-        if let Traffic::Bulk(_) = self.traffic {
-            let has_ended = before.is_flow() && !before.is_resting();
-            return self
-                .notebook
-                .borrow_mut()
-                .extend(has_ended.then_some(Deed::Expired(state.shard(), before)));
-        }
-        let after = state.find(0, record.key(0)).map(|slot| first_line(&state.get(slot)));
-        self.notebook.borrow_mut().push(Deed::Ran {
-            shard: state.shard(),
-            packet: None,
-            before: Some(before),
-            after,
+        let after = state.find(0, record.key(0)).and_then(|slot| state.peek(slot)).copied();
+        self.note_end(state.shard(), &record, after);
+    }
+
+    fn note_end(&self, shard: ShardId, before: &Flow<L>, after: Option<Flow<L>>) {
+        let (before, after) = (first_line(before), after.as_ref().map(first_line));
+        self.notebook.borrow_mut().extend(match self.traffic {
+            Traffic::Mixed => None,
+            Traffic::Bulk(_) => {
+                (before.is_flow() && !before.is_resting()).then_some(Deed::Expired(shard, before))
+            }
+            _ => Some(Deed::Ran { shard, packet: None, before: Some(before), after }),
         });
     }
 }
@@ -444,14 +442,16 @@ impl<L: Layout> BurstFunction for Spy<L> {
         self.middlebox.flow_hash(packet)
     }
 
-    fn prepare(
-        &self,
-        occupancy: &Occupancy,
-        class: &Classified<Self::Parsed, L::Key>,
-        step: usize,
-        fetches: &mut keel_state::Fetches,
-    ) {
-        self.middlebox.prepare(occupancy, &class.parsed, step, fetches);
+    fn prepare(&self, occupancy: &Occupancy, class: &Classified<Self::Parsed, L::Key>, step: usize) {
+        self.middlebox.prepare(occupancy, &class.parsed, step);
+    }
+
+    fn expire_plain(&self, due: Due<'_, Flow<L>, Occupancy>) -> Option<Expired> {
+        let (shard, record) = (due.shard, due.record);
+        let expired = self.middlebox.expire_plain(due)?;
+        let after = if let Expired::Changed(added) = expired { Some(added.added_to(record)) } else { None };
+        self.note_end(shard, record, after);
+        Some(expired)
     }
 
     fn second_key(&self, occupancy: &Occupancy, class: &Classified<Self::Parsed, L::Key>) -> Option<L::Key> {

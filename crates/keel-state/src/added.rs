@@ -1,7 +1,9 @@
 //! A change of a record, as the function that made it states it.
 
+use wide::{bytemuck::cast, i32x8};
+
 use crate::Record;
-use crate::delta::RECORD_BYTES;
+use crate::delta::{RECORD_BYTES, halves, with_halves};
 
 const WORD: usize = size_of::<u32>();
 
@@ -20,6 +22,14 @@ impl Added {
         for at in 0..self.0.len().min(words.len()) {
             words[at] = u32::from_ne_bytes(words[at]).wrapping_add(self.0[at]).to_ne_bytes();
         }
+    }
+
+    /// The record that `old` becomes. It is made of whole vectors, which can be compared and logged at once. To load them from
+    /// narrower stores would stall.
+    #[inline(always)]
+    pub fn added_to<R: Record>(self, old: &R) -> R {
+        let ([low, high], added): ([i32x8; 2], [i32x8; 2]) = (cast(halves(old)), cast(self.0));
+        with_halves(old, cast([low + added[0], high + added[1]]))
     }
 
     /// The record that became `new`.

@@ -59,6 +59,13 @@ impl Timeout {
     /// What [`ShardTime::MAX_SPAN`] makes. Any longer duration makes a greater one, from which no deadline can be had.
     pub const MAX: Self = Self(ShardTime::MAX_SPAN.as_millis() as u32 + 1);
 
+    /// The same as for a duration of so many `millis`.
+    #[inline(always)]
+    pub fn from_millis(millis: u32) -> Self {
+        // The time that it is added to was rounded down, by up to a millisecond. It is even too, so a deadline that is set by this is odd.
+        Self(millis.saturating_add(1) | 1)
+    }
+
     /// In milliseconds.
     #[inline]
     pub fn millis(self) -> u32 {
@@ -70,8 +77,7 @@ impl From<Duration> for Timeout {
     #[inline]
     fn from(duration: Duration) -> Self {
         let seconds = duration.as_secs().min(ShardTime::MAX_SPAN.as_secs() + 1) as u32;
-        // The time that it is added to was rounded down, by up to a millisecond. It is even too, so a deadline that is set by this is odd.
-        Self((seconds * 1000 + duration.subsec_nanos().div_ceil(1_000_000) + 1) | 1)
+        Self::from_millis(seconds * 1000 + duration.subsec_nanos().div_ceil(1_000_000))
     }
 }
 

@@ -4,7 +4,7 @@ use std::mem::offset_of;
 
 use keel_packet::tcp::Segment;
 use keel_packet::{Protocol, Transport};
-use keel_state::{Added, KINDS, Side};
+use keel_state::{Added, KINDS, ShardTime, Side};
 
 use super::{ANSWERED, Flow, HAS_FORMER, IS_ASLEEP, Layout, Narrow, OPENED_FROM_OUTSIDE, RESTING};
 use crate::tcp::{Connection, Flight};
@@ -58,6 +58,13 @@ impl<L: Layout> Flow<L> {
         };
         fits && (self.packets as u32).checked_add(1).is_some()
             && (self.bytes as u32).checked_add(len).is_some()
+    }
+
+    /// What [`rest_until`](Self::rest_until) would add to a flow that does not rest yet.
+    #[inline(always)]
+    pub(crate) fn added_by_rest(&self, until: ShardTime) -> Added {
+        let (prolonged_ms, flags) = (until.millis_since(self.deadline) as u32, u32::from(RESTING) << 24);
+        Added([0, 0, 0, 0, prolonged_ms, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, flags])
     }
 
     /// What [`track`](Self::track) and [`count`](Self::count) would add for a packet that it [expects](Self::expects), and that puts off its deadline by

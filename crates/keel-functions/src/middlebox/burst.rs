@@ -1,7 +1,9 @@
 //! The middlebox as the engine's bursts see it.
 
 use keel_packet::Ordinary;
-use keel_state::{Added, BurstFunction, Classified, Exit, Fetches, InPlace, PacketRef, Plain, Record, Side};
+use keel_state::{
+    Added, BurstFunction, Classified, Due, Exit, Expired, InPlace, PacketRef, Plain, Record, Side,
+};
 
 use super::Middlebox;
 use super::classify::{Parsed, Path, as_unusual};
@@ -65,20 +67,14 @@ impl<L: Layout> BurstFunction for Middlebox<L> {
         })
     }
 
-    #[inline]
-    fn prepare(
-        &self,
-        occupancy: &Occupancy,
-        class: &Classified<Parsed, L::Key>,
-        step: usize,
-        fetches: &mut Fetches,
-    ) {
+    #[inline(always)]
+    fn prepare(&self, occupancy: &Occupancy, class: &Classified<Parsed, L::Key>, step: usize) {
         let (source, protocol) = flow::source_and_protocol::<L>(class.key);
         let subscriber = self.plan.subscriber_at(source);
         match (class.parsed.side, class.parsed.path, step) {
             (Side::Outside, ..) | (_, Path::Unusual, _) => {}
-            (.., 0) => occupancy.prepare_for(subscriber, fetches),
-            _ => occupancy.prepare_port_for(subscriber, protocol, fetches),
+            (.., 0) => occupancy.prepare_for(subscriber),
+            _ => occupancy.prepare_port_for(subscriber, protocol),
         }
     }
 
@@ -124,6 +120,11 @@ impl<L: Layout> BurstFunction for Middlebox<L> {
         packet: &mut [u8],
     ) -> Option<Side> {
         self.execute(found, packet)
+    }
+
+    #[inline(always)]
+    fn expire_plain(&self, due: Due<'_, Flow<L>, Occupancy>) -> Option<Expired> {
+        self.time_out_plain(due)
     }
 
     #[inline(always)]

@@ -6,10 +6,9 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use keel_packet::{Headers, Protocol};
-use keel_state::{Derived, Record, ShardId, ShardTime, Side, Slot, Timeout, Vitality};
+use keel_state::{Derived, Record, ShardId, ShardTime, Side, Slot, Vitality};
 
 use super::Middlebox;
 use super::opening::{Allowed, Place};
@@ -125,13 +124,8 @@ impl<L: Layout> Middlebox<L> {
 
     /// When a flow that sleeps has nothing left to rest for. It is the time that [`frees_port`](Self::frees_port) goes by.
     pub(super) fn room_is_free_at(&self, occupancy: &Occupancy, flow: &Flow<L>) -> Option<ShardTime> {
-        let may_rest = flow.holds_port()
-            && self.plan.nat.as_ref().is_some_and(|nat| occupancy.resting() < nat.resting_limit);
-        let most = self.plan.timeouts_of(flow).shortened(flow);
-        let rest_ms = match self.plan.port_rest().min(most.unwrap_or(Duration::MAX)) {
-            rest if may_rest && !rest.is_zero() => LATEST_MS as u32 + Timeout::from(rest).millis(),
-            _ => 0,
-        };
+        let rest = self.rest(occupancy, self.rest_ms_after(flow)).filter(|_| flow.holds_port());
+        let rest_ms = rest.map_or(0, |rest| LATEST_MS as u32 + rest.millis());
         (flow.is_flow() && !flow.has_former()).then(|| flow.deadline.plus_millis(rest_ms))
     }
 
@@ -269,17 +263,16 @@ impl<L: Layout> Middlebox<L> {
     fn frees_port(&self, state: &State<'_, L>, sleepers: &[(u128, Slot)], spared: Option<Slot>) -> bool {
         sleepers.iter().all(|&sleeper| {
             let Some(flow) = self.may_end(state, sleeper, spared) else { return false };
-            let shortened = self.plan.timeouts_of(flow).shortened(flow);
-            let has_rested = |mapping: Option<&Flow<L>>, most| {
-                self.rest(state, self.rest_left(state, flow, mapping, most)).is_none()
+            let has_rested = |mapping: Option<&_>| {
+                self.rest(state.derived(), self.rest_left_ms(state, flow, mapping)).is_none()
             };
             match flow.shares_port() {
                 true => mapping::peek(state, flow).is_some_and(|it| {
                     it.as_ipv4().external() == flow.as_ipv4().external()
                         && it.flows() == sleepers.len() as u64
-                        && has_rested(Some(&it), shortened.filter(|_| !it.needs_full_rest()))
+                        && has_rested(Some(&it))
                 }),
-                false => !flow.holds_port() || has_rested(None, shortened),
+                false => !flow.holds_port() || has_rested(None),
             }
         })
     }

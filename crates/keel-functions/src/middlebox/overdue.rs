@@ -1,7 +1,6 @@
 //! Flows that a fault keeps beyond their deadlines (rule 9): which those are, what they let through, and how they wake.
 
 use std::net::IpAddr;
-use std::time::Duration;
 
 use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Endpoint, Headers, Transport};
@@ -164,23 +163,6 @@ impl<L: Layout> Middlebox<L> {
             }
             Cut::Partition | Cut::Suspected => true,
         }
-    }
-
-    /// What is left of a rest of at `most` so long, for the port of a `sleeper` that ends. It has let nothing through since its deadline, so
-    /// the rest counts from then, or from when another flow last left the `mapping` that it shares.
-    #[cold]
-    #[inline(never)]
-    pub(super) fn rest_left(
-        &self,
-        state: &State<'_, L>,
-        sleeper: &Flow<L>,
-        mapping: Option<&Flow<L>>,
-        most: Option<Duration>,
-    ) -> Option<Duration> {
-        let (now, rested_ms) = (state.now(), sleeper.slept_ms(state.now()));
-        let rested_ms = mapping.map_or(rested_ms, |it| rested_ms.min(mapping::unused_ms(now, it)));
-        let whole = self.plan.port_rest().min(most.unwrap_or(Duration::MAX));
-        Some(whole.saturating_sub(Duration::from_millis(rested_ms.max(0) as u64)))
     }
 }
 

@@ -137,14 +137,27 @@ fn find(heaps: impl Iterator<Item = u32>, mut skip: u32) -> (usize, u32) {
 
 /// The place of the set bit that has `skip` others below it.
 #[inline(always)]
-pub(super) fn nth_bit(word: u64, mut skip: u32) -> usize {
-    let mut at = 0;
-    for half in [32, 16, 8, 4, 2, 1] {
-        let below = (word >> at & ((1 << half) - 1)).count_ones();
-        let passes = u32::from(skip >= below);
-        (at, skip) = (at + passes * half, skip - passes * below);
-    }
-    at as usize
+pub(super) fn nth_bit(word: u64, skip: u32) -> usize {
+    const BYTES: u64 = u64::MAX / 255;
+    /// By a byte, and then by `skip`.
+    const PLACES: &[[u8; 8]; 256] = &{
+        let (mut places, mut case) = ([[0; 8]; 256], 0);
+        while case < 256 * 8 {
+            let (byte, bit): (usize, usize) = (case / 8, case % 8);
+            if byte >> bit & 1 == 1 {
+                places[byte][(byte % (1 << bit)).count_ones() as usize] = bit as u8;
+            }
+            case += 1;
+        }
+        places
+    };
+    // Each byte of `up_to` counts the bits of that byte and those below it (Vigna, 2008).
+    let pairs = word - (word >> 1 & (0x55 * BYTES));
+    let nibbles = (pairs & (0x33 * BYTES)) + (pairs >> 2 & (0x33 * BYTES));
+    let up_to = ((nibbles + (nibbles >> 4)) & (0x0f * BYTES)).wrapping_mul(BYTES);
+    let passed = 8 * ((((u64::from(skip) | 0x80) * BYTES) - up_to) & (0x80 * BYTES)).count_ones();
+    let skip = skip.wrapping_sub((up_to << 8).wrapping_shr(passed) as u32);
+    passed as usize + usize::from(PLACES[word.wrapping_shr(passed) as usize % 256][skip as usize % 8])
 }
 
 #[cfg(test)]

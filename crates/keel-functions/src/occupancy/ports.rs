@@ -5,7 +5,7 @@
 
 use std::hint::select_unpredictable;
 
-use keel_memory::{Fetches, Flat};
+use keel_memory::{Flat, prefetch_element};
 use keel_packet::Protocol;
 use keel_state::invariant;
 use rand::Rng;
@@ -198,6 +198,12 @@ impl Ports {
         self.held_around(address, port).into_iter().map(usize::from).sum()
     }
 
+    /// How many other ports are taken in the block of one that is.
+    #[inline(always)]
+    pub(super) fn taken_beside(&self, Spot { start, .. }: Spot) -> usize {
+        split(&self.blocks[start..]).0.held.into_iter().map(usize::from).sum::<usize>().saturating_sub(1)
+    }
+
     #[inline(always)]
     fn held_around(&self, address: usize, port: u16) -> [u16; SPACES] {
         self.block(address, (port - self.first_port as u16) / self.block_size as u16).0.held
@@ -267,18 +273,18 @@ impl Ports {
             as u16
     }
 
-    /// Adds what drawing a port from a block reads.
+    /// Prefetches what drawing a port from a block reads.
     #[inline(always)]
-    pub(super) fn fetch_block(&self, address: usize, protocol: Protocol, block: u16, fetches: &mut Fetches) {
+    pub(super) fn prefetch_block(&self, address: usize, protocol: Protocol, block: u16) {
         let (space, start) = (space_of(protocol), self.start_of(address, block));
-        self.fetch(Spot { address, space, block, start, bit: space * self.block_size }, fetches);
+        self.prefetch(Spot { address, space, block, start, bit: space * self.block_size });
     }
 
-    /// Adds what taking or giving back a port touches.
+    /// Prefetches what taking or giving back a port touches.
     #[inline(always)]
-    pub(super) fn fetch(&self, Spot { start, bit, .. }: Spot, fetches: &mut Fetches) {
-        fetches.add(&self.blocks, start + std::mem::offset_of!(Head, holder) / size_of::<u64>());
-        fetches.add(&self.blocks, start + HEAD_WORDS + bit / WORD);
+    pub(super) fn prefetch(&self, Spot { start, bit, .. }: Spot) {
+        prefetch_element(&self.blocks, start + std::mem::offset_of!(Head, holder) / size_of::<u64>());
+        prefetch_element(&self.blocks, start + HEAD_WORDS + bit / WORD);
     }
 
     /// Whether `subscriber` may [take](Self::take) a port. If so, its block is marked as that subscriber's.

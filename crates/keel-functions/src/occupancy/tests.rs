@@ -35,6 +35,7 @@ impl Flip {
 fn flip_bit(occupancy: &mut Occupancy, bit: usize) -> bool {
     let mut flip = Flip(Some(bit));
     flip.any_of([&mut occupancy.addresses.start, &mut occupancy.addresses.end]);
+    occupancy.places.expose(&mut flip);
     occupancy.added.iter_mut().for_each(|address| flip.any_of_address(address));
     for (mut address, mut place) in std::mem::take(&mut occupancy.places_of_added) {
         flip.any_of_address(&mut address);

@@ -32,6 +32,8 @@ pub(crate) struct NatPlan {
     pub first_port: u16,
     pub port_block: usize,
     pub port_rest: Duration,
+    /// The same, rounded up.
+    pub port_rest_ms: u32,
     /// Of the blocks of one address.
     pub block_reserve: Reserve,
     /// In one shard.
@@ -101,6 +103,8 @@ impl NatPlan {
             let problem = format!("has released {range}, which is not retired");
             return Err(error("nat.pool", problem, "replace the policy with `keel apply`"));
         }
+        let port_rest =
+            check::seconds("nat.port_rest_s", policy.nat.port_rest_s.unwrap_or(settings.port_rest_s), 0.0)?;
         Ok(Self {
             pool: FoundingPool::new(
                 pool,
@@ -115,11 +119,8 @@ impl NatPlan {
             first_port: settings.first_port,
             port_block,
             block_reserve: Reserve::new(blocks, blocks as f64 * len as f64 / max_subscribers as f64),
-            port_rest: check::seconds(
-                "nat.port_rest_s",
-                policy.nat.port_rest_s.unwrap_or(settings.port_rest_s),
-                0.0,
-            )?,
+            port_rest,
+            port_rest_ms: port_rest.as_nanos().div_ceil(1_000_000) as u32,
             resting_limit: settings.resting_limit.unwrap_or(usize::MAX) / usize::from(shards),
             bypass: settings.bypass,
             reserved: Reserved::default(),

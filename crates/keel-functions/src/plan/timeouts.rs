@@ -1,7 +1,6 @@
 //! How long each flow may be idle, and whose packets count.
 
 use std::hint::select_unpredictable;
-use std::time::Duration;
 
 use keel_packet::Protocol;
 use keel_state::{ShardTime, Side, Timeout};
@@ -95,10 +94,10 @@ impl IdleTimeouts {
 
     /// The timeout of a UDP flow, if its port has a shorter one than others. Its external port then rests for no longer, or
     /// else resting ports would use up the blocks and records that the short timeout is there to free.
-    #[inline]
-    pub fn shortened<L: Layout>(&self, flow: &Flow<L>) -> Option<Duration> {
-        let timeout = flow.is(Protocol::Udp).then(|| self.udp_port_of(flow).timeout)?;
-        (timeout.millis() < self.udp.millis()).then(|| Duration::from_millis(timeout.millis().into()))
+    #[inline(always)]
+    pub fn shortened_ms<L: Layout>(&self, flow: &Flow<L>) -> Option<u32> {
+        let timeout = self.udp_port_of(flow).timeout;
+        select_unpredictable(flow.is(Protocol::Udp) & (timeout < self.udp), Some(timeout.millis()), None)
     }
 
     #[inline(always)]

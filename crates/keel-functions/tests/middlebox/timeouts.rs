@@ -58,6 +58,28 @@ fn a_port_rests_for_as_long_as_is_set() {
 }
 
 #[test]
+fn a_ports_rest_counts_from_its_flows_end_however_late_expiry_gets_to_that() {
+    let mut rig = Rig::new("timeouts.udp_s = 1\nnat.port_rest_s = 5");
+    rig.open(CLIENT).unwrap();
+    rig.wait(1.8);
+    assert_eq!(rig.records()[0].state_name(), "resting");
+    // The flow could pass a packet until 1.1 s.
+    let deadline = keel_state::Record::deadline(&rig.records()[0]);
+    assert!((6100..6110).contains(&deadline.0), "{deadline:?}");
+}
+
+#[test]
+fn a_table_that_has_room_for_its_flows_and_their_rests_refuses_none_as_it_first_fills() {
+    let mut rig = Rig::new("timeouts.udp_s = 0.5\nnat.port_rest_s = 1\nflows.max = 3400");
+    // They need 3,000 records, and take 3,200 with their grace.
+    for number in 0..8000 {
+        let from = subscriber(number % 1000, 2000 + number as u16);
+        assert_eq!(rig.open(from).err(), None, "flow {number}");
+        rig.wait(0.0005);
+    }
+}
+
+#[test]
 fn a_packet_from_either_side_restarts_the_timer_on_both_copies() {
     let mut rig = Rig::new("");
     let server = with_port(SERVER, 5004);

@@ -10,6 +10,7 @@ use keel_stages::Stage;
 use super::{Engine, Role, Shard};
 use crate::message::Arrival;
 use crate::parked::Ticket;
+use crate::picked::Picked;
 use crate::store::{Guess, Lookup};
 use crate::{BurstFunction, Classified, ClassifiedBy, Event, Output, Record, ShardId, Store, Time};
 
@@ -17,7 +18,7 @@ use crate::{BurstFunction, Classified, ClassifiedBy, Event, Output, Record, Shar
 /// packet's cost. A place in a burst is one byte.
 pub(super) const BURST: usize = 1 << u8::BITS;
 /// What so many packets that open or close a flow will touch is fetched together.
-const PREPARED_AT_ONCE: usize = 40;
+const PREPARED_AT_ONCE: usize = 64;
 
 /// A packet for a shard that this worker serves, once it has passed the checks that need no state.
 pub(super) struct Staged<'p, 'a, F: BurstFunction> {
@@ -149,40 +150,43 @@ impl<F: BurstFunction> Engine<F> {
 
     /// Prefetches what else the `costly` packets will need.
     #[inline(never)]
-    fn prepare(&mut self, burst: &mut [Staged<'_, '_, F>], costly: &[u8]) {
-        let (may_open, fetches) = (self.refusal.may_admit(), &mut self.fetches);
+    fn prepare(&self, burst: &mut [Staged<'_, '_, F>], costly: &[u8]) {
+        let (may_open, function, shards) = (self.refusal.may_admit(), &self.function, &self.shards[..]);
         for costly in costly.chunks(PREPARED_AT_ONCE) {
-            for Staged { shard, class, guess, .. } in costly.iter().map(|&at| &burst[usize::from(at)]) {
-                if *guess == Guess::NONE {
-                    let store = store_of(&self.shards, *shard);
-                    store.fetch_overflow(class.index, store.hash(class.key), fetches);
-                    if may_open {
-                        self.function.prepare(store.derived(), class, 0, fetches);
-                        if let Some(key) = self.function.second_key(store.derived(), class) {
-                            store.fetch_bucket(class.index, store.hash(key), fetches);
-                        }
-                    }
-                }
-            }
-            fetches.start();
-        }
-        for costly in costly.chunks(PREPARED_AT_ONCE) {
+            let [mut absent, mut closing, mut elsewhere] = [Picked::<u8, PREPARED_AT_ONCE>::new(0); 3];
             for &at in costly {
-                let Staged { shard, class, guess, .. } = &mut burst[usize::from(at)];
-                let store = store_of(&self.shards, *shard);
-                match guess.slot() {
-                    Some(slot) => store.fetch_closing(slot, fetches),
-                    // It is in a bucket that has overflowed, or has no record.
-                    None => *guess = store.guess_again(class.index, store.hash(class.key)),
-                }
-                if may_open && *guess == Guess::NONE {
-                    self.function.prepare(store.derived(), class, 1, fetches);
-                    if let Some(key) = self.function.second_key(store.derived(), class) {
-                        store.guess_again(class.index, store.hash(key));
+                let is_absent = burst[usize::from(at)].guess == Guess::NONE;
+                absent.push_if(is_absent, at);
+                closing.push_if(!is_absent, at);
+            }
+            for &at in absent.iter() {
+                let Staged { shard, class, .. } = &burst[usize::from(at)];
+                let store = store_of(shards, *shard);
+                elsewhere.push_if(store.prefetch_overflow(class.index, store.hash(class.key)), at);
+                if may_open {
+                    function.prepare(store.derived(), class, 0);
+                    if let Some(key) = function.second_key(store.derived(), class) {
+                        store.prefetch_bucket(class.index, store.hash(key));
                     }
                 }
             }
-            fetches.start();
+            for Staged { shard, guess, .. } in closing.iter().map(|&at| &burst[usize::from(at)]) {
+                guess.slot().inspect(|&slot| store_of(shards, *shard).prefetch_closing(slot));
+            }
+            // Their records are in buckets that have overflowed, are too new to be in any, or do not exist.
+            for &at in elsewhere.iter() {
+                let Staged { shard, class, guess, .. } = &mut burst[usize::from(at)];
+                let store = store_of(shards, *shard);
+                *guess = store.guess_again(class.index, store.hash(class.key));
+            }
+            for &at in if may_open { &absent[..] } else { &[] } {
+                let Staged { shard, class, .. } = &burst[usize::from(at)];
+                let store = store_of(shards, *shard);
+                function.prepare(store.derived(), class, 1);
+                if let Some(key) = function.second_key(store.derived(), class) {
+                    store.guess_again(class.index, store.hash(key));
+                }
+            }
         }
     }
 }

@@ -134,7 +134,13 @@ impl<F: BurstFunction> Engine<F> {
 
     fn take_last_turn(&mut self, now: Time, burst: &mut [Staged<'_, '_, F>], mut places: &[u8]) {
         while let [at, ..] = places {
-            places = &places[self.process_other(now, &mut burst[usize::from(*at)..])..];
+            let packets = &mut burst[usize::from(*at)..];
+            let mut taken = 1;
+            match packets[0].guess.slot() {
+                None => self.process_inline(now, &mut packets[0]),
+                Some(_) => taken = self.process_other(now, packets),
+            }
+            places = &places[taken..];
         }
     }
 
@@ -198,6 +204,11 @@ impl<F: BurstFunction> Engine<F> {
     /// The general path.
     #[inline(never)]
     fn process(&mut self, now: Time, staged: &mut Staged<'_, '_, F>) {
+        self.process_inline(now, staged);
+    }
+
+    #[inline(always)]
+    fn process_inline(&mut self, now: Time, staged: &mut Staged<'_, '_, F>) {
         let (shard, guess) = (staged.shard, staged.guess.slot());
         let _stage = if guess.is_none() { Stage::Opening } else { Stage::General }.enter();
         let (packet, class) = staged.parts();
@@ -210,8 +221,10 @@ impl<F: BurstFunction> Engine<F> {
         let store = &owner.store;
         let is_right =
             |slot: &Slot| store.get(*slot).is_some_and(|record| record.key(class.index) == class.key);
-        let found =
-            guess.filter(is_right).or_else(|| store.find(class.index, class.key, store.hash(class.key)));
+        let found = match guess.filter(is_right) {
+            None => store.find(class.index, class.key, store.hash(class.key)),
+            guessed => guessed,
+        };
         if found.is_none()
             && let Some(side) = self.function.origin_of_new_flow(&class.parsed)
             && !self.refusal.admits(&self.function, side, packet.bytes, now < *refuses_until)
@@ -219,9 +232,14 @@ impl<F: BurstFunction> Engine<F> {
             self.function.note_refused(side, packet.bytes);
             return self.events.count(Event::DropOverloaded);
         }
-        let held = owner.process(now, packet, |state, copy| {
-            Ok((self.function.process(state, &class.parsed, found, copy)?, self.function.take_splice()))
-        });
+        let held = owner.process(
+            now,
+            packet,
+            #[inline(always)]
+            |state, copy| {
+                Ok((self.function.process(state, &class.parsed, found, copy)?, self.function.take_splice()))
+            },
+        );
         held.unwrap_or_else(|reason| match reason {
             Some(reason) => self.drops.count(reason),
             None => self.events.count(Event::DropRefused),

@@ -162,8 +162,6 @@ pub struct Engine<F: BurstFunction> {
     round_trip: RoundTrip,
     refusal: Refusal,
     maintenance: Maintenance,
-    /// For the burst that is being processed.
-    fetches: crate::Fetches,
     verifier: Verifier,
     resizer: Resizer<F::Record, F::Derived>,
     reports: Vec<Report>,
@@ -212,7 +210,6 @@ impl<F: BurstFunction> Engine<F> {
             round_trip: RoundTrip::default(),
             refusal: Refusal::default(),
             maintenance: Maintenance::default(),
-            fetches: Default::default(),
             verifier: Verifier::default(),
             resizer: Resizer::default(),
             reports: Vec::new(),

@@ -29,6 +29,8 @@ pub(crate) const NOTICE_MS: u32 = 300;
 const TOLD_EVERY_MS: u32 = 250;
 /// A partition is confirmed up to so long after the suspicion of it has ended.
 const CONFIRMED_WITHIN_MS: u32 = 3000;
+/// How late a record may expire (rule 9).
+const LATEST_MS: u32 = 1000;
 const KNOWN_MS: u32 = SHORTEST_OUTAGE.as_millis() as u32;
 
 /// What a record is still good for.
@@ -379,6 +381,14 @@ impl Faults {
         let lasts_ms = timeout_ms.saturating_add(NOTICE_MS);
         self.troubled_at.map_or(0, |at| lasts_ms.saturating_sub(now.age_of(at)))
     }
+}
+
+/// For how long a record with this `deadline` has surely not been live, if no faults [matter](Faults::matter). Nothing is sure of one that is
+/// later than expiry may be, such as one that was ended on purpose and has lost its own deadline.
+#[inline(always)]
+pub(crate) fn overdue_ms(now: ShardTime, deadline: ShardTime) -> u32 {
+    let late_ms = now.0.wrapping_sub(deadline.0);
+    if late_ms <= LATEST_MS { late_ms.saturating_sub(GRACE_MS) } else { 0 }
 }
 
 /// A sleeper's `deadline`, kept from going round. That of one which `is_owed` time stays after the start of any fault that has

@@ -1,7 +1,7 @@
 //! What a function may add to make the packet path fast: prefetching, parking, and the fast path.
 
 use crate::{
-    Added, ClassifiedBy, Exit, Fetches, InPlace, KINDS, NetworkFunction, PacketRef, Plain, Record, Side,
+    Added, ClassifiedBy, Due, Exit, Expired, InPlace, KINDS, NetworkFunction, PacketRef, Plain, Record, Side,
 };
 
 /// A function as the [`Engine`](crate::Engine) runs it. Every method has a default, with which each packet goes whole to its
@@ -52,16 +52,9 @@ pub trait BurstFunction: NetworkFunction {
         0
     }
 
-    /// Says that a packet which has no record is about to be processed, so that it can add what it will read to the `fetches`.
-    /// In `step` 1 it may follow what it added in step 0.
-    fn prepare(
-        &self,
-        _derived: &Self::Derived,
-        _class: &ClassifiedBy<Self>,
-        _step: usize,
-        _fetches: &mut Fetches,
-    ) {
-    }
+    /// Says that a packet which has no record is about to be processed, so that it can prefetch what it will read.
+    /// In `step` 1 it may follow what it prefetched in step 0.
+    fn prepare(&self, _derived: &Self::Derived, _class: &ClassifiedBy<Self>, _step: usize) {}
 
     /// For such a packet: the key of another record that `process` will look for in the same index, which is then prefetched too.
     #[inline(always)]
@@ -108,6 +101,14 @@ pub trait BurstFunction: NetworkFunction {
         _parsed: &Self::Parsed,
         _packet: &mut [u8],
     ) -> Option<Side> {
+        None
+    }
+
+    /// The fast path of [`expire`](NetworkFunction::expire), for a record whose end bears on no other and emits nothing. For any other it is `None`.
+    ///
+    /// It must say just what `expire` would have done, since the engine may use either.
+    #[inline(always)]
+    fn expire_plain(&self, _due: Due<'_, Self::Record, Self::Derived>) -> Option<Expired> {
         None
     }
 

@@ -4,8 +4,12 @@ use std::time::Duration;
 
 use super::Owner;
 use crate::faults::{self, NOTICE_MS, Service};
+use crate::picked::Picked;
 use crate::time::GRACE_MS;
-use crate::{Cut, Derived, NetworkFunction, Record, ShardTime, Slot, Time, Timeout, Vitality};
+use crate::{
+    BurstFunction, Cut, Derived, Due, Expired, Hint, NetworkFunction, Record, ShardTime, Slot, Time, Timeout,
+    Vitality,
+};
 
 /// How long it takes to look at every alarm, while there is room. With the time that a fault takes to be seen, it is how late a record may expire (rule 9).
 const SWEEP_LAP_MS: usize = 250;
@@ -25,7 +29,7 @@ const FIRST_TO_GO_MS: i32 = 1500;
 const MANY_SLEEPERS: usize = 1024;
 const LINGER_MS: usize = 30_000;
 /// All that so many expiries touch is fetched together.
-const EXPIRED_AT_ONCE: usize = 32;
+const EXPIRED_AT_ONCE: usize = 64;
 /// How many records the walk passes in one turn.
 const WALKED_AT_ONCE: usize = 128;
 
@@ -79,12 +83,13 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     }
 
     /// Looks at about `most` due alarms, and returns how many records expired and whether there is more to do.
-    pub fn expire<F: NetworkFunction<Record = R, Derived = D>>(
+    pub fn expire<F: BurstFunction<Record = R, Derived = D>>(
         &mut self,
         most: usize,
         due: &mut Vec<Slot>,
         function: &mut F,
     ) -> (usize, bool) {
+        self.expect_serving();
         // While room is short, a record that waited for the sweep might cost a subscriber a new flow.
         let is_exact = self.is_short_of_room(function);
         let horizon = self.writer.time.minus_millis(if is_exact { 0 } else { NOTICE_MS });
@@ -97,38 +102,108 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             true => self.store.ring(horizon, most, due),
             false => self.store.sweep(horizon, SWEEP_LAP_MS, most, due),
         };
-        let soonest = ShardTime(horizon.0.wrapping_add(1));
-        let has_expired = |record: &&R| horizon.millis_since(record.deadline()) >= 0;
-        // Records that fare alike are dealt with in a row, here and then on each backup, so that the processor can predict them.
-        let (due, early) = partition(due, |slot| self.store.get(slot).filter(has_expired).is_some());
-        let (ending, outliving) =
-            partition(due, |slot| !self.store.get(slot).is_some_and(|it| function.outlives_expiry(it)));
-        early.iter().for_each(|&slot| self.store.rearm(slot, soonest));
-        let may_keep = self.writer.faults.matter(self.writer.time);
-        let has_skips = !self.log.clock.skips.is_empty();
-        let mut expired = 0;
-        let groups = ending.chunks(EXPIRED_AT_ONCE).map(|it| (it, true));
-        for (group, removes) in groups.chain(outliving.chunks(EXPIRED_AT_ONCE).map(|it| (it, false))) {
-            group.iter().for_each(|&slot| self.store.expect_expiry(slot, removes));
-            self.store.start_fetches();
-            for &slot in group {
-                if !self.gate_can_take_expiry() {
-                    self.put_off.push(slot);
-                } else if self.store.get(slot).filter(has_expired).is_some() {
-                    // That was asked again because an expiry before it may have changed it.
-                    if may_keep && self.keep(slot, horizon, function)
-                        || has_skips && self.keep_for_skips(slot, horizon, function)
-                    {
-                        continue;
-                    }
-                    self.transact(|state| function.expire(state, slot));
-                    expired += 1;
-                }
-                self.store.rearm(slot, soonest);
-            }
-        }
+        let expired = due.chunks(EXPIRED_AT_ONCE).map(|due| self.expire_some(due, horizon, function)).sum();
         self.has_more_due = more || !self.put_off.is_empty();
         (expired, self.has_more_due)
+    }
+
+    /// Deals with the alarms of some `slots`, and returns how many records expired. Those that fare alike come in a row, here and then on each
+    /// backup, so that the processor can predict them.
+    #[inline(never)]
+    fn expire_some<F: BurstFunction<Record = R, Derived = D>>(
+        &mut self,
+        slots: &[Slot],
+        horizon: ShardTime,
+        function: &mut F,
+    ) -> usize {
+        let [mut early, mut ending, mut outliving] =
+            [Picked::<_, EXPIRED_AT_ONCE>::new((Slot(0), Hint(0))); 3];
+        for &slot in slots {
+            let Some(record) = self.store.get(slot) else { continue };
+            let (is_due, outlives) = (is_due(record, horizon), function.outlives_expiry(record));
+            early.push_if(!is_due, (slot, Hint(0)));
+            ending.push_if(is_due & !outlives, (slot, Hint(0)));
+            outliving.push_if(is_due & outlives, (slot, Hint(0)));
+        }
+        ending.iter_mut().for_each(|(slot, hint)| *hint = self.store.expect_expiry(*slot, true));
+        outliving.iter_mut().for_each(|(slot, hint)| *hint = self.store.expect_expiry(*slot, false));
+        early.iter().for_each(|&(slot, _)| self.store.rearm(slot, horizon.plus_millis(1)));
+        self.end_all(&ending, horizon, function) + self.end_all(&outliving, horizon, function)
+    }
+
+    /// Returns how many of these records it has not kept.
+    #[inline(never)]
+    fn end_all<F: BurstFunction<Record = R, Derived = D>>(
+        &mut self,
+        due: &[(Slot, Hint)],
+        horizon: ShardTime,
+        function: &mut F,
+    ) -> usize {
+        let (may_keep, has_skips) =
+            (self.writer.faults.matter(self.writer.time), !self.log.clock.skips.is_empty());
+        let (mut expired, mut has_room) = (0, self.gate_can_take_expiry());
+        for &(slot, hint) in due {
+            self.store.take_hint(hint);
+            if !has_room {
+                self.put_off.push(slot);
+            } else if self.store.get(slot).is_some_and(|record| is_due(record, horizon)) {
+                // That was asked again because an expiry before it may have changed it.
+                if may_keep && self.keep(slot, horizon, function)
+                    || has_skips && self.keep_for_skips(slot, horizon, function)
+                {
+                    has_room = self.gate_can_take_expiry();
+                    continue;
+                }
+                expired += 1;
+                if self.end_if_plain(slot, may_keep, function) {
+                    continue;
+                }
+                self.end(slot, function);
+                has_room = self.gate_can_take_expiry();
+            }
+            self.store.rearm(slot, horizon.plus_millis(1));
+        }
+        expired
+    }
+
+    #[inline(never)]
+    fn end<F: BurstFunction<Record = R, Derived = D>>(&mut self, slot: Slot, function: &mut F) {
+        self.transact(|state| function.expire(state, slot));
+    }
+
+    /// Does what the `function` [says](BurstFunction::expire_plain) of a record, as a transaction would. Returns whether it said anything.
+    #[inline(always)]
+    fn end_if_plain<F: BurstFunction<Record = R, Derived = D>>(
+        &mut self,
+        slot: Slot,
+        may_keep: bool,
+        function: &F,
+    ) -> bool {
+        let (Some(&old), now) = (self.store.get(slot), self.writer.time) else { return false };
+        let overdue_ms = if may_keep { 0 } else { faults::overdue_ms(now, old.deadline()) };
+        let due =
+            Due { shard: self.term.shard, record: &old, derived: self.store.derived(), now, overdue_ms };
+        let Some(expired) = function.expire_plain(due) else { return false };
+        self.store.expect_intact(slot, &old);
+        self.writer.write(
+            &mut self.log,
+            self.term.epoch,
+            #[inline(always)]
+            |changes| match expired {
+                Expired::Removed => {
+                    changes.fill.send_once(slot, &old);
+                    changes.remove(slot, &old);
+                    self.store.remove_known(slot, &old);
+                }
+                Expired::Changed(added) => {
+                    let new = added.added_to(&old);
+                    changes.replace(slot, &old, &new);
+                    self.store.renew(slot, &old, &new);
+                    self.store.expect_consistent();
+                }
+            },
+        );
+        true
     }
 
     /// Sets the alarm of a record that is due again, if a fault may have kept a packet from it, or has it give way. Returns
@@ -325,14 +400,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     }
 }
 
-/// Moves the `slots` that pass the `test` to the front, in their order and with no branch. Returns those, and the others.
 #[inline(always)]
-fn partition(slots: &mut [Slot], test: impl Fn(Slot) -> bool) -> (&mut [Slot], &mut [Slot]) {
-    let mut passed = 0;
-    for at in 0..slots.len() {
-        let passes = test(slots[at]);
-        slots.swap(passed, at);
-        passed += usize::from(passes);
-    }
-    slots.split_at_mut(passed)
+fn is_due(record: &impl Record, horizon: ShardTime) -> bool {
+    horizon.millis_since(record.deadline()) >= 0
 }

@@ -48,7 +48,7 @@ impl Writer {
     }
 
     /// Runs one transaction, and returns the batch that will carry its changes. One that is refused changes and emits nothing.
-    #[inline]
+    #[inline(always)]
     pub fn transact<R: Record, D: Derived<R>, T>(
         &mut self,
         store: &mut Store<R, D>,
@@ -69,6 +69,14 @@ impl Writer {
         }
         self.seal_if_overfull(before, log, term.epoch);
         Some((result, log.last().next()))
+    }
+
+    /// Has `write` log one change of one record, which cannot be refused.
+    #[inline(always)]
+    pub fn write(&mut self, log: &mut Log, epoch: Epoch, write: impl FnOnce(&mut Changes)) {
+        let before = self.lengths();
+        write(&mut self.changes);
+        self.seal_if_overfull(before, log, epoch);
     }
 
     /// Treats the [steps](Transaction::end_step) of a transaction that began at these lengths as transactions of their own, unless it

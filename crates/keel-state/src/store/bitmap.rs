@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
-use keel_memory::{Fetches, Flat};
+use keel_memory::{Flat, prefetch_element};
 
 pub(crate) struct Bitmap {
     words: Flat<u64>,
@@ -36,8 +36,8 @@ impl Bitmap {
     }
 
     #[inline]
-    pub fn fetch(&self, bit: usize, fetches: &mut Fetches) {
-        fetches.add(&self.words, bit / 64);
+    pub fn prefetch(&self, bit: usize) {
+        prefetch_element(&self.words, bit / 64);
     }
 
     #[inline]

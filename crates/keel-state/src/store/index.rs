@@ -6,8 +6,8 @@
 //!
 //! Entries come and go by way of a queue, which searches read too. So the buckets of many changes are fetched together.
 
-use keel_memory::{Fetches, Flat, prefetch, prefetch_element};
-use zerocopy::{FromBytes, Immutable, IntoBytes, transmute, transmute_ref};
+use keel_memory::{Flat, prefetch, prefetch_element};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, transmute_ref};
 
 use crate::Slot;
 use crate::lanes::{LANES, Lanes};
@@ -18,7 +18,7 @@ const FILL: usize = 11;
 /// When so many changes are queued, they are made.
 const QUEUED: usize = 128;
 /// The bits of the filter that tells most searches that the queue has nothing for them.
-const FILTER_BITS: usize = 512;
+const FILTER_BITS: usize = 2048;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(64))]
@@ -32,7 +32,7 @@ impl Bucket {
     /// One bit for each way whose entry has `value` under `mask`.
     #[inline]
     fn ways(&self, mask: u32, value: u32) -> u32 {
-        u32::from(Lanes::new(transmute!(*self)).matching(mask, value)) & ((1 << WAYS) - 1)
+        u32::from(Lanes::new(*transmute_ref!(self)).matching(mask, value)) & ((1 << WAYS) - 1)
     }
 
     /// Returns whether it had the `old` entry.
@@ -76,19 +76,15 @@ pub(super) struct Index {
 }
 
 /// Changes that the buckets do not show yet, oldest first.
+#[derive(FromZeros)]
 #[repr(C, align(64))]
 struct Queue {
     /// A bit for the home of each insertion.
     filter: [u64; FILTER_BITS / 64],
-    changes: [Queued; QUEUED],
-}
-
-#[derive(Clone, Copy, Default)]
-struct Queued {
-    home: u32,
-    /// One of these is the entry, and the other zero.
-    old: u32,
-    new: u32,
+    homes: [u32; QUEUED],
+    /// Of these two, one has the entry and the other zero.
+    old: [u32; QUEUED],
+    new: [u32; QUEUED],
 }
 
 impl Queue {
@@ -97,12 +93,19 @@ impl Queue {
     fn filter_of(home: usize) -> (usize, u64) {
         (home % FILTER_BITS / 64, 1 << (home % 64))
     }
+
+    /// Whether an insertion may be queued for a bucket.
+    #[inline(always)]
+    fn may_have(&self, home: usize) -> bool {
+        let (word, bit) = Self::filter_of(home);
+        self.filter[word] & bit != 0
+    }
 }
 
 impl Index {
     pub fn new(capacity: usize) -> Self {
         let tag_mask = !(capacity.next_power_of_two() as u32 - 1);
-        let queue = Queue { changes: [Queued::default(); QUEUED], filter: [0; FILTER_BITS / 64] };
+        let queue = Queue::new_zeroed();
         Self { buckets: Flat::zeroed(capacity.div_ceil(FILL)), tag_mask, queued: 0, queue }
     }
 
@@ -121,19 +124,20 @@ impl Index {
         Search { bucket, tag_mask: self.tag_mask, tag: self.tag(hash) }
     }
 
-    /// Adds the bucket where a search begins.
+    /// Prefetches the bucket where a search begins.
     #[inline(always)]
-    pub fn fetch_home(&self, hash: u64, fetches: &mut Fetches) {
-        fetches.add(&self.buckets, self.home(hash));
+    pub fn prefetch_home(&self, hash: u64) {
+        prefetch_element(&self.buckets, self.home(hash));
     }
 
-    /// Adds the bucket that a search would go on to, if it would. The home bucket should be in the cache by now.
-    #[inline]
-    pub fn fetch_overflow(&self, hash: u64, fetches: &mut Fetches) {
-        let at = self.home(hash);
-        if self.buckets[at].passed_by > 0 {
-            fetches.add(&self.buckets, self.after(at));
-        }
+    /// Prefetches the bucket that a search would go on to, and returns whether there is anywhere to look but the home bucket. That should be in
+    /// the cache by now. It has no branch.
+    #[inline(always)]
+    pub fn prefetch_overflow(&self, hash: u64) -> bool {
+        let home = self.home(hash);
+        let has_overflowed = self.buckets[home].passed_by > 0;
+        prefetch_element(&self.buckets, home + usize::from(has_overflowed));
+        has_overflowed | self.queue.may_have(home)
     }
 
     /// The first slot under `hash` that `is_match` accepts. It may be offered one that has lately been removed.
@@ -155,27 +159,36 @@ impl Index {
             }
             at = self.after(at);
         }
-        let (word, bit) = Queue::filter_of(self.home(hash));
-        if self.queue.filter[word] & bit == 0 { None } else { self.find_queued(hash, is_match) }
+        if self.queue.may_have(self.home(hash)) { self.find_queued(hash, is_match) } else { None }
     }
 
     #[inline(never)]
     fn find_queued(&self, hash: u64, mut is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
-        let entries = self.queue.changes[..self.queued].iter().map(|it| it.new);
-        let tagged = entries.filter(|entry| entry & self.tag_mask == self.tag(hash));
-        tagged.map(|entry| Slot(entry & !self.tag_mask)).find(|&slot| is_match(slot))
+        let lines = self.queue.new.as_chunks().0.iter().zip((0..self.queued).step_by(LANES));
+        for (entries, first) in lines {
+            let mut tagged = Lanes::new(*entries).matching(self.tag_mask, self.tag(hash));
+            while tagged != 0 && first + (tagged.trailing_zeros() as usize) < self.queued {
+                let slot = Slot(entries[tagged.trailing_zeros() as usize] & !self.tag_mask);
+                if is_match(slot) {
+                    return Some(slot);
+                }
+                tagged &= tagged - 1;
+            }
+        }
+        None
     }
 
     #[inline(always)]
     pub fn insert(&mut self, hash: u64, slot: Slot) {
-        let (word, bit) = Queue::filter_of(self.home(hash));
+        let (home, entry) = (self.home(hash), self.tag(hash) | slot.0);
+        let (word, bit) = Queue::filter_of(home);
         self.queue.filter[word] |= bit;
-        self.enqueue(Queued { home: self.home(hash) as u32, old: 0, new: self.tag(hash) | slot.0 });
+        self.enqueue(home, 0, entry);
     }
 
     #[inline(always)]
     pub fn remove(&mut self, hash: u64, slot: Slot) {
-        self.enqueue(Queued { home: self.home(hash) as u32, old: self.tag(hash) | slot.0, new: 0 });
+        self.enqueue(self.home(hash), self.tag(hash) | slot.0, 0);
     }
 
     /// Empties the queue, so that a [peek](Search::peek) finds the newest entries too.
@@ -187,9 +200,10 @@ impl Index {
     }
 
     #[inline(always)]
-    fn enqueue(&mut self, change: Queued) {
-        self.queue.changes[self.queued % QUEUED] = change;
-        self.queued += 1;
+    fn enqueue(&mut self, home: usize, old: u32, new: u32) {
+        let (at, queue) = (self.queued % QUEUED, &mut self.queue);
+        (queue.homes[at], queue.old[at], queue.new[at]) = (home as u32, old, new);
+        self.queued = at + 1;
         if self.queued == QUEUED {
             self.make_changes();
         }
@@ -198,29 +212,27 @@ impl Index {
     #[inline(never)]
     fn make_changes(&mut self) {
         let len = std::mem::take(&mut self.queued).min(QUEUED);
-        self.queue.changes[..len].iter().for_each(|it| prefetch_element(&self.buckets, it.home as usize));
-        self.queue.filter.fill(0);
+        let (buckets, Queue { filter, homes, old, new }) = (&mut self.buckets[..], &mut self.queue);
+        homes[..len].iter().for_each(|&home| prefetch_element(buckets, home as usize));
+        filter.fill(0);
         // In a full table, a tenth of them go on to the next bucket.
-        for home in self.queue.changes[..len].iter().map(|it| it.home as usize) {
-            prefetch_element(
-                &self.buckets,
-                home + usize::from(self.buckets[home].entries[WAYS - 1] | self.buckets[home].passed_by != 0),
-            );
+        for home in homes[..len].iter().map(|&it| it as usize) {
+            let is_crowded = buckets[home].entries[WAYS - 1] | buckets[home].passed_by != 0;
+            prefetch_element(buckets, home + usize::from(is_crowded));
         }
         for at in 0..len {
-            let Queued { home, old, new } = self.queue.changes[at];
-            if !self.buckets[home as usize].replace(old, new) {
-                self.replace_beyond(home as usize, old, new, if old == 0 { 1 } else { -1 });
+            if !buckets[homes[at] as usize].replace(old[at], new[at]) {
+                Self::replace_beyond(buckets, homes[at] as usize, old[at], new[at]);
             }
         }
     }
 
     #[inline(never)]
-    fn replace_beyond(&mut self, mut at: usize, old: u32, new: u32, passing: i32) {
-        for _ in 1..self.buckets.len() {
-            self.buckets[at].passed_by = self.buckets[at].passed_by.wrapping_add_signed(passing);
-            at = self.after(at);
-            if self.buckets[at].replace(old, new) {
+    fn replace_beyond(buckets: &mut [Bucket], mut at: usize, old: u32, new: u32) {
+        for _ in 1..buckets.len() {
+            buckets[at].passed_by = buckets[at].passed_by.wrapping_add_signed(if old == 0 { 1 } else { -1 });
+            at = if at + 1 == buckets.len() { 0 } else { at + 1 };
+            if buckets[at].replace(old, new) {
                 return;
             }
         }

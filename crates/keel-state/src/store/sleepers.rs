@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 use std::ops::RangeInclusive;
 
-use keel_memory::{Fetches, Flat};
+use keel_memory::{Flat, prefetch_element};
 
 use crate::{Record, Slot};
 
@@ -51,11 +51,11 @@ impl Sleepers {
         }
     }
 
-    /// Adds what it would touch if the record in `slot` fell asleep, woke or ended.
+    /// Prefetches what it would touch if the record in `slot` fell asleep, woke or ended.
     #[inline(always)]
-    pub fn fetch(&self, slot: Slot, fetches: &mut Fetches) {
+    pub fn prefetch(&self, slot: Slot) {
         if self.len > 0 {
-            fetches.add(&self.marks, slot.index());
+            prefetch_element(&self.marks, slot.index());
         }
     }
 

@@ -7,8 +7,10 @@
 //! There are two ways to find the alarms that are due. A [ring](Timers::ring) goes down the tree, and finds them all, to the millisecond.
 //! A [sweep](Timers::sweep) goes round the table in order, and finds each up to a lap late, for a fraction of the cost.
 
+use std::hint::select_unpredictable;
+
 use arrayvec::ArrayVec;
-use keel_memory::{Fetches, Flat, prefetch, prefetch_element};
+use keel_memory::{Flat, prefetch, prefetch_element};
 
 use zerocopy::FromZeros;
 
@@ -67,35 +69,32 @@ impl Timers {
         self.levels.iter_mut().for_each(Flat::touch);
     }
 
-    #[inline]
-    pub fn prefetch(&self, slot: Slot) {
-        prefetch_element(&self.levels[0], slot.index() / FAN);
-        prefetch_element(&self.levels[SPAN_LEVEL], slot.index() / FAN / FAN);
-    }
-
     /// For an alarm that is to be turned off, or else `set`.
     #[inline(always)]
-    pub fn fetch(&self, slot: Slot, sets: bool, fetches: &mut Fetches) {
-        fetches.add(&self.levels[0], slot.index() / FAN);
+    pub fn prefetch(&self, slot: Slot, sets: bool) {
+        prefetch_element(&self.levels[0], slot.index() / FAN);
         if sets {
-            fetches.add(&self.levels[SPAN_LEVEL], slot.index() / FAN / FAN);
+            prefetch_element(&self.levels[SPAN_LEVEL], slot.index() / FAN / FAN);
         }
     }
 
     /// Makes the slot's alarm go off at `time` or sooner.
+    #[inline(always)]
     pub fn set(&mut self, slot: Slot, time: ShardTime) {
-        let mut at = slot.index();
-        for level in &mut self.levels {
-            let alarm = &mut level[at / FAN].0[at % FAN];
-            if wait(*alarm, time) <= 0 {
-                return;
-            }
-            *alarm = encode(time);
-            at /= FAN;
+        let [alarms, groups, above @ ..] = &mut self.levels[..] else { unreachable!("there are two levels") };
+        let group = slot.index() / FAN;
+        // Whether a group has an earlier alarm cannot be predicted, but a span nearly always has.
+        for alarm in [&mut alarms[group].0[slot.index() % FAN], &mut groups[group / FAN].0[group % FAN]] {
+            *alarm = select_unpredictable(is_after(*alarm, time), encode(time), *alarm);
+        }
+        let span = group / FAN;
+        if above.first().is_some_and(|spans| is_after(spans[span / FAN].0[span % FAN], time)) {
+            set_above(above, span, time);
         }
     }
 
     /// Turns the slot's alarm off. The levels above find out when they next ring.
+    #[inline(always)]
     pub fn clear(&mut self, slot: Slot) {
         self.levels[0][slot.index() / FAN].0[slot.index() % FAN] = OFF;
     }
@@ -250,11 +249,25 @@ impl Group {
 }
 
 /// Time zero would read as "off", so it becomes the millisecond after.
+#[inline(always)]
 fn encode(time: ShardTime) -> u32 {
     time.0.max(OFF + 1)
 }
 
-#[inline]
-fn wait(alarm: u32, now: ShardTime) -> i32 {
-    if alarm == OFF { i32::MAX } else { ShardTime(alarm).millis_since(now) }
+/// One that is off is after any time.
+#[inline(always)]
+fn is_after(alarm: u32, time: ShardTime) -> bool {
+    (alarm == OFF) | (ShardTime(alarm).millis_since(time) > 0)
+}
+
+/// Brings the alarms that are over the one `at` this place in the first of the `levels` forward to `time`, and that one too.
+#[inline(never)]
+fn set_above(levels: &mut [Flat<Group>], mut at: usize, time: ShardTime) {
+    for level in levels {
+        let alarm = &mut level[at / FAN].0[at % FAN];
+        if !is_after(*alarm, time) {
+            return;
+        }
+        (*alarm, at) = (encode(time), at / FAN);
+    }
 }
