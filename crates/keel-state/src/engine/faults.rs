@@ -10,7 +10,7 @@ use crate::{BurstFunction, Credit, Cut, Event, FaultKind, ShardId, Time};
 const MOST_CREDITS: usize = 4096;
 
 pub(super) struct Surroundings {
-    is_routed: bool,
+    pub is_routed: bool,
     pub cuts: Vec<Cut>,
     /// When a partition was last in force. A shard that had no owner then has missed that.
     parted_at: Option<Time>,

@@ -240,7 +240,7 @@ impl<F: BurstFunction> Engine<F> {
                 &recovery.entry,
                 &self.settings,
                 now,
-                &self.surroundings.cuts,
+                (&self.surroundings.cuts, self.surroundings.is_routed),
             );
             self.introduce(now, &mut owner);
             self.function.begin_owning(id);

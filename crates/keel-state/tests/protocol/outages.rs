@@ -431,6 +431,23 @@ fn a_second_outage_stops_the_grace_and_does_not_restart_it() {
     shard.expect_grace(4);
 }
 
+/// Nodes that lose their routers together each take the others to have some, and hand them their shards.
+#[test]
+fn handovers_in_a_second_outage_take_nothing_off_its_length() {
+    let mut shard = Shard::new();
+    shard.run_unrouted(IDLE_S);
+    shard.run(IDLE_S - 2);
+    shard.network.engines.iter_mut().for_each(|engine| engine.set_routed(false));
+    for turn in 0..200 {
+        shard.run_with(20, |_| true);
+        shard.entry = Entry { past: Vec::new(), ..next_entry(&shard.entry, &[1 - turn % 2, turn % 2]) };
+        (0..3).for_each(|node| shard.network.adopt(node, SHARD, &shard.entry));
+    }
+    shard.network.engines.iter_mut().for_each(|engine| engine.set_routed(true));
+    shard.run(1);
+    assert!(shard.lets_far_end_in(1));
+}
+
 #[test]
 fn a_flow_that_opens_after_an_outage_has_only_its_timeout() {
     let mut shard = Shard::new();
