@@ -20,6 +20,7 @@ use std::cell::Cell;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 use keel_state::{ShardId, ShardTime, Side, Timeout};
 use siphasher::sip::SipHasher13;
 
@@ -82,21 +83,17 @@ struct Runs {
 }
 
 impl Runs {
-    /// With nothing left, and nothing known but what is `written`.
-    fn spent(address: Ipv4Addr, shard: ShardId, written: Counters, written_at: ShardTime) -> Self {
+    /// With nothing left. The `secret` is used if the address has no record.
+    fn new(address: Ipv4Addr, shard: ShardId, secret: u64, now: ShardTime) -> Self {
         Self {
             address,
             shard,
-            written,
-            written_at,
+            written: Counters { unused: 0, secret, ends: [0; COUNTERS], deadline: now },
+            written_at: now,
             left: Default::default(),
             passed_at: [None; COUNTERS],
             busy: None,
         }
-    }
-
-    fn give_up(&mut self) {
-        *self = Self::spent(self.address, self.shard, self.written, self.written_at);
     }
 
     /// Whether the next `run` of a counter passes a multiple of [`RUN`].
@@ -141,18 +138,20 @@ impl Reserved<'_> {
 /// One worker's runs.
 pub(crate) struct Identifications {
     by_address: HashTable<Runs>,
-    /// For the secrets of new records.
+    /// For the secrets of new records, and how many it has given.
     seed: [u8; 32],
+    secrets: u64,
 }
 
 impl Identifications {
     pub fn new(seed: [u8; 32]) -> Self {
-        Self { by_address: HashTable::new(), seed }
+        Self { by_address: HashTable::new(), seed, secrets: 0 }
     }
 
-    /// The batches that reserved a shard's runs may have been undone, so that the same numbers can be reserved again.
+    /// The batches that reserved a shard's runs may have been undone, so that the same numbers can be reserved again. Or another owner has
+    /// gone on from them, with a record that has since expired.
     pub fn give_up_runs(&mut self, shard: ShardId) {
-        self.by_address.iter_mut().filter(|it| it.shard == shard).for_each(Runs::give_up);
+        self.by_address.retain(|it| it.shard != shard);
     }
 
     /// A number that can be taken without a transaction, if there is one.
@@ -184,19 +183,15 @@ impl Identifications {
             |it| it.address == address,
             |it| hash_of_address(it.address),
         );
-        let fresh = || {
-            let secret = SipHasher13::new_with_keys(address.to_bits().into(), 0).hash(&self.seed);
-            Runs::spent(
-                address,
-                shard,
-                Counters { unused: 0, secret, ends: [0; COUNTERS], deadline: now },
-                now,
-            )
+        let runs = match entry {
+            Entry::Occupied(known) if known.get().shard == shard => known.into_mut(),
+            other => {
+                self.secrets += 1;
+                let secret =
+                    SipHasher13::new_with_keys(address.to_bits().into(), self.secrets).hash(&self.seed);
+                other.insert(Runs::new(address, shard, secret, now)).into_mut()
+            }
         };
-        let runs = entry.or_insert_with(fresh).into_mut();
-        if std::mem::replace(&mut runs.shard, shard) != shard {
-            runs.give_up();
-        }
         let (counter, offset) = runs.place_of(scope);
         let is_too_fast = runs.passes(counter, run)
             && runs.passed_at[counter].is_some_and(|it| (0..SAFE_RUN_MS).contains(&now.millis_since(it)));

@@ -168,3 +168,20 @@ fn an_address_has_at_most_128_busy_destinations_and_they_leave_the_tables_reserv
         assert_eq!(counters(&rig), records, "{settings}");
     }
 }
+
+/// The three nodes take turns, so the first comes back to an address whose record another has gone on with, and let expire.
+#[test]
+fn an_earlier_owner_does_not_go_on_from_its_old_numbers() {
+    let mut rig = Rig::new("timeouts.udp_s = 1");
+    let packet = splittable(&large_udp(CLIENT, SERVER));
+    let number = |rig: &mut Rig| identification_of(&rig.send(Inside, &packet).unwrap());
+    let mut seen = HashSet::from([number(&mut rig)]);
+    for _ in 0..3 {
+        rig.take_over();
+        assert!(seen.insert(number(&mut rig)));
+        (0..2).for_each(|_| rig.take_over());
+        rig.wait(3.0);
+        assert_eq!(counters(&rig), 0);
+        assert!(seen.insert(number(&mut rig)), "a receiver may still hold a piece with that number");
+    }
+}
