@@ -22,3 +22,12 @@ In six stalls the routes took 0.7 to 7.1 s to return, and 0.2 to 0.9 s once the 
 FRR first installed no route. It reads a kernel route's distance from the metric's first byte, so the lab's blackhole at metric 1000 beat BGP.
 
 **A router that sends its whole table** does no harm: each node took 300,000 routes, 17.6 MB, within 25 s, and no BFD session with that router went down.
+
+**Times**, from the lab's `bgp::` tests on quiet CPUs, one run each, with three nodes and the routers' BFD at 10 ms. They include the test's four calls of `ip route`.
+
+| | BIRD 2.0.12 | FRR 8.4 |
+|---|---|---|
+| Routes gone after a kill, a pause of Keel alone, and a cut | 45, 45, 50 ms | 104, 138, 109 ms |
+| Back after a restart, a resume, a heal, and a clean stop and start | 1.2, 0.08, 0.02, 1.2 s | 3.7, 0.14, 0.8, 3.1 s |
+
+Debian 13's FRR gave 124, 131 and 109 ms. With five labs on crowded CPUs it once took 2.1 s, which fails the test's limit of 2 s; the cause was not traced.

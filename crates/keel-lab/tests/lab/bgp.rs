@@ -43,10 +43,12 @@ fn routes_follow_a_kill_on_every_wire() -> Result<()> {
 
 fn follow_the_nodes_and_the_pool(routing: Routing) -> Result<()> {
     let lab = TestLab::of(&Spec { bgp: Some(routing), ipv6: true, ..spec(3, &[])? })?;
-    let faults: [(_, Step, Step); 3] = [
+    let faults: [(_, Step, Step); 4] = [
         (0, Cluster::kill, Cluster::restart),
         (1, |it, node| signal(it, node, Signal::SIGSTOP), |it, node| signal(it, node, Signal::SIGCONT)),
         (2, Cluster::cut, Cluster::heal),
+        // It connects again once it has left the routes, so it leaves the router a session that no BFD will end.
+        (0, Cluster::stop, Cluster::start_stopped),
     ];
     strike(&lab, &faults)?;
 
@@ -71,8 +73,10 @@ fn strike(lab: &TestLab, faults: &[(usize, Step, Step)]) -> Result<()> {
         cluster.wait_until_protected_without(node)?;
         expect_service(&traffic)?;
         repair(cluster, node)?;
-        lab.wait_until_settled()?;
+        let repaired = Instant::now();
         expect_routes(lab, &pools, &ALL)?;
+        println!("They were back within {:?}.", repaired.elapsed());
+        lab.wait_until_settled()?;
     }
     lab.expect_no_warning()?;
     expect_promises_kept(lab, traffic)
