@@ -54,6 +54,13 @@ pub struct Registration {
     /// The packets a second that one of its workers is taken to carry. Without this, no shard comes or goes for its load.
     #[serde(default)]
     pub worker_capacity: Option<NonZeroU32>,
+    /// Its cluster was founded with lanes, so shards go to workers [in stretches](keel_state::WorkerNumber::in_lanes).
+    #[serde(
+        default,
+        skip_serializing_if = "keel_state::Since::<16>::omits",
+        deserialize_with = "keel_state::Since::<16>::read"
+    )]
+    pub has_lanes: bool,
 }
 
 /// Whether a node is to have shards. One that is not gives them up, unless too few others are left.
@@ -90,6 +97,7 @@ impl Registration {
             link_address: None,
             weight: None,
             worker_capacity: None,
+            has_lanes: false,
         }
     }
 

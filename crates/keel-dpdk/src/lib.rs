@@ -21,6 +21,6 @@ pub use self::device::{Device, Devices};
 pub use self::eal::Environment;
 pub use self::host::{Findings, Host, Needs, Rules};
 pub use self::mempool::Mempool;
-pub use self::port::{Bonding, Fields, Key, Match, Port, Setup};
+pub use self::port::{Bonding, Key, Match, Port, Setup};
 pub use self::queues::{Receiver, Sender};
 pub use self::shim::find_shim;

@@ -6,6 +6,7 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddrV4};
 
 use anyhow::{Context, Result, ensure};
+use keel_packet::rss::Fields;
 use serde::Deserialize;
 use tracing::{info, warn};
 
@@ -30,18 +31,6 @@ const PARAVIRTUAL: [&str; 4] = ["net_virtio", "net_vhost", "net_vmxnet3", "net_n
 
 /// A Toeplitz key. A card whose own is shorter takes the start of it.
 pub type Key = [u8; 52];
-
-/// What RSS hashes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(C)]
-pub enum Fields {
-    /// Both addresses, and the ports of TCP and UDP.
-    All,
-    /// The source address alone.
-    Source,
-    /// The destination address alone.
-    Destination,
-}
 
 /// What a port is opened with.
 #[derive(Clone, Copy, Debug)]

@@ -5,9 +5,10 @@ use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use keel_packet::rss::Fields;
 use libloading::os::unix::{Library, RTLD_GLOBAL, RTLD_NOW};
 
-use crate::{Fields, Key, Mempool};
+use crate::{Key, Mempool};
 
 const FILE: &str = "libkeel_dpdk_shim.so";
 /// The most frames that one call moves.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use ipnet::Ipv4Net;
 use keel_lab::addresses::{DEFAULT_POOL, IPV6_SERVERS, IPV6_SUBSCRIBERS, NAT64_PREFIX, SERVERS, SUBSCRIBERS};
-use keel_lab::cluster::{Delay, Function, Loss, Setting, Wire};
+use keel_lab::cluster::{CardKind, Delay, Function, Loss, Setting, Wire};
 use keel_lab::system::{Site, wait};
 use keel_lab::{Balancer, Cluster, Lab, Spec, bench, card_cost, demo, wire_cost};
 
@@ -134,6 +134,9 @@ struct Up {
     on_sockets: Vec<usize>,
     #[command(flatten)]
     delay: Delay,
+    /// With --wire memif or dpdk: how the cards choose among a node's workers
+    #[arg(long, value_enum, default_value_t = CardKind::Hash)]
+    card: CardKind,
     /// How the routers choose a node
     #[arg(long, value_enum, default_value_t = Steering::Ecmp)]
     steering: Steering,
@@ -225,6 +228,7 @@ impl Up {
             wire,
             on_sockets,
             delay,
+            card,
             steering,
             fencing,
             ipv6,
@@ -241,6 +245,7 @@ impl Up {
             wire,
             on_sockets,
             delay,
+            card,
             zones,
             pool,
             settings,

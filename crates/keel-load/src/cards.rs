@@ -19,6 +19,7 @@ use keel_packet::ethernet;
 use nix::poll::{PollFd, PollFlags, ppoll};
 
 use crate::headers::{self, pick};
+use crate::rss::Hasher;
 
 /// The number by which the control thread's queue goes here, however many workers there are.
 pub const CONTROL: usize = 127;
@@ -57,6 +58,10 @@ pub struct Card {
     generation: AtomicU64,
     latest: Mutex<Latest>,
     missed: AtomicU64,
+    /// Without one, the card hashes each flow in a way of its own.
+    hasher: Mutex<Option<Arc<Hasher>>>,
+    /// Counts its changes.
+    hashers: AtomicU64,
 }
 
 #[derive(Default)]
@@ -123,6 +128,21 @@ impl Card {
             generation: AtomicU64::new(0),
             latest: Mutex::default(),
             missed: AtomicU64::new(0),
+            hasher: Mutex::default(),
+            hashers: AtomicU64::new(0),
+        }
+    }
+
+    pub(crate) fn set_hasher(&self, hasher: Option<Hasher>) {
+        *lock(&self.hasher) = hasher.map(Arc::new);
+        self.hashers.fetch_add(1, Relaxed);
+    }
+
+    /// Brings a thread's copy of its hasher, and of the count of changes, up to date.
+    #[inline]
+    pub(crate) fn refresh(&self, (seen, hasher): &mut (u64, Option<Arc<Hasher>>)) {
+        if std::mem::replace(seen, self.hashers.load(Relaxed)) != *seen {
+            hasher.clone_from(&lock(&self.hasher));
         }
     }
 
@@ -169,7 +189,12 @@ impl Card {
         match steering {
             Steering::ByFlow(own) if headers::destination(frame) == Some(own) => CONTROL,
             Steering::ByFlow(_) if headers::is_ipv6_for_link(frame) => CONTROL,
-            Steering::ByFlow(_) | Steering::Plain => pick(headers::hash_of_frame(frame) >> 32, workers),
+            Steering::ByFlow(_) | Steering::Plain => {
+                match lock(&self.hasher).as_ref().zip(headers::ends(frame)) {
+                    Some((hasher, ends)) => hasher.queue_for(ends, workers),
+                    None => pick(headers::hash_of_frame(frame) >> 32, workers),
+                }
+            }
             Steering::ByPort(first) => match headers::udp_port(frame).and_then(|it| it.checked_sub(first)) {
                 Some(0) => CONTROL,
                 Some(after) if usize::from(after) <= workers => usize::from(after) - 1,

@@ -1,6 +1,6 @@
 //! What routers, switches and cards read of a frame to decide where it goes.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use keel_packet::{ethernet, ip, ipv4, ipv6};
 
@@ -27,6 +27,13 @@ pub(crate) fn hash_of_frame(frame: &[u8]) -> u64 {
     let [from, to] = [ipv4::source(packet), ipv4::destination(packet)].map(|it| it.map_or(0, u32::from));
     let (from_port, to_port) = ports(packet).unwrap_or_default();
     flow_hash((from, from_port), (to, to_port))
+}
+
+/// The ends that a card's RSS sees. Only IPv4's TCP and UDP have ports here.
+pub(crate) fn ends(frame: &[u8]) -> Option<[SocketAddr; 2]> {
+    let (source, destination) = ip::addresses(ip_packet(frame).or_else(|| ipv6_packet(frame))?).ok()?;
+    let (from, to) = ip_packet(frame).and_then(ports).unwrap_or_default();
+    Some([(source, from).into(), (destination, to).into()])
 }
 
 /// Goes by the low 16 bits of `hash`.

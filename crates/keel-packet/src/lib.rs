@@ -20,6 +20,7 @@ pub mod ndp;
 mod ordinary;
 mod refusal;
 mod rewrite;
+pub mod rss;
 pub mod softwire;
 pub mod tcp;
 pub mod udp;

@@ -16,15 +16,35 @@ impl ShardId {
 }
 
 /// Names one worker of every node, however many each has. A shard has the same number on all nodes, so a worker exchanges
-/// messages with only one worker of each peer that has as many. It is less than the number of shards.
+/// messages with only one worker of each peer that has as many. It is less than the number of shards, or else it is a shard's
+/// [place in the lanes](Self::in_lanes).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerNumber(pub u16);
 
 impl WorkerNumber {
+    /// Marks a number whose other bits say how far through a node's workers it is. No cluster has so many shards.
+    const FRACTION: u16 = 1 << 15;
+
+    /// A shard's number in a cluster with lanes. Each worker then has one stretch of the shards, and so of the lanes, however many
+    /// workers there are.
+    pub fn in_lanes(shard: ShardId, shards: usize) -> Self {
+        Self(Self::FRACTION | ((2 * shard.index() + 1) * usize::from(Self::FRACTION) / (2 * shards)) as u16)
+    }
+
+    /// All that an entry can name.
+    pub fn all(shards: usize, has_lanes: bool) -> impl Iterator<Item = Self> {
+        let in_lanes = (0..shards as u16).map(move |shard| Self::in_lanes(ShardId(shard), shards));
+        (0..shards as u16).map(Self).chain(has_lanes.then_some(in_lanes).into_iter().flatten())
+    }
+
     /// Which of a node's `workers` it names.
     #[inline]
     pub fn among(self, workers: usize) -> usize {
-        if workers == 1 { 0 } else { (self.0 % workers as u16).into() }
+        match self.0.checked_sub(Self::FRACTION) {
+            _ if workers == 1 => 0,
+            Some(fraction) => usize::from(fraction) * workers / usize::from(Self::FRACTION),
+            None => (self.0 % workers as u16).into(),
+        }
     }
 }
 

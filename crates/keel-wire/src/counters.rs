@@ -12,6 +12,8 @@ pub enum Counter {
     PacketsIn,
     /// A packet came in its buffer from another worker of this node.
     PacketsHandedIn,
+    /// A packet came to a worker other than its shard's, and was passed to that one.
+    PacketsPassedBetweenWorkers,
     /// A packet went to a router.
     PacketsOut,
     /// Bytes of the packets that were queued for routers, from their IP headers on.

@@ -15,6 +15,7 @@ mod frames;
 mod ingress;
 mod kernel_queues;
 mod known_headers;
+pub mod lanes;
 pub mod link;
 mod link_check;
 mod link_frame_limit;
@@ -35,7 +36,7 @@ mod sockets;
 mod taps;
 mod tunnels;
 
-pub use self::bind::{bind, check_interfaces, interface_warnings, link_warnings, wait_for_last_run};
+pub use self::bind::{Card, bind, check_interfaces, interface_warnings, link_warnings, wait_for_last_run};
 pub use self::counters::Counter;
 pub use self::egress::Egress;
 pub use self::frames::{FRAMING, NextHop, framing, mac_for};

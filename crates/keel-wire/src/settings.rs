@@ -50,6 +50,9 @@ pub struct Wire {
     pub memif: Option<Memif>,
     /// How DPDK drives the devices, if there are any.
     pub dpdk: Option<Dpdk>,
+    /// Where the node writes the RSS keys and tables for a server that chooses its queues. A relative path starts from the
+    /// configuration's folder.
+    pub rss_file: Option<PathBuf>,
     /// Of the network that the routers are on.
     #[serde(default = "ethernet_mtu")]
     pub mtu: usize,
@@ -109,6 +112,9 @@ pub struct Dpdk {
     /// Whether a card that can is to verify TCP and UDP checksums.
     #[serde(default = "yes")]
     pub checksum_offload: bool,
+    /// Whether the node gives each card the RSS key and table that find a packet's worker.
+    #[serde(default = "yes")]
+    pub lanes: bool,
     /// Only virtual devices can do without them.
     #[serde(default = "yes")]
     pub huge_pages: bool,
@@ -280,7 +286,7 @@ impl Wire {
     }
 
     /// Whether both sides are plugged in at one place.
-    pub(crate) fn shares_a_port(&self) -> bool {
+    pub fn shares_a_port(&self) -> bool {
         let Self { inside, outside, .. } = self;
         inside.interface == outside.interface && inside.memif == outside.memif && inside.dpdk == outside.dpdk
     }

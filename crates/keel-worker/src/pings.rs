@@ -235,6 +235,7 @@ fn shortfall(sent: i64, lost: i64, lost_by_witness: i64) -> i64 {
 pub(crate) struct Pings {
     me: NodeId,
     probe_interval: Duration,
+    has_lanes: bool,
     /// Each with its number of workers.
     peers: BTreeMap<NodeId, (Member, usize)>,
     /// In the order in which they start.
@@ -249,11 +250,22 @@ pub(crate) struct Pings {
 impl Pings {
     pub fn new(me: NodeId, probe_interval: Duration) -> Self {
         let (peers, tests, tests_begun, next_burst_at, paid_at, full_size_paid_at) = Default::default();
-        Self { me, probe_interval, peers, tests, tests_begun, next_burst_at, paid_at, full_size_paid_at }
+        Self {
+            me,
+            probe_interval,
+            has_lanes: false,
+            peers,
+            tests,
+            tests_begun,
+            next_burst_at,
+            paid_at,
+            full_size_paid_at,
+        }
     }
 
     pub fn meet(&mut self, node: &Registration) {
         self.peers.insert(node.member.node, (node.member, node.usable_workers()));
+        self.has_lanes = node.has_lanes;
     }
 
     /// Queues tests for new suspects, and drops those of peers that are no longer suspected.
@@ -271,9 +283,8 @@ impl Pings {
         for suspect in suspects {
             let is_new = self.tests.iter().all(|test| test.suspect.node != suspect.node);
             let Some(&(_, workers)) = self.peers.get(&suspect.node).filter(|_| is_new) else { continue };
-            let ours = (settings.worker..settings.shards)
-                .step_by(settings.workers)
-                .map(|it| WorkerNumber(it as u16));
+            let ours = WorkerNumber::all(settings.shards, self.has_lanes)
+                .filter(|number| number.among(settings.workers) == settings.worker);
             let by_worker: BTreeMap<_, _> = ours.map(|number| (number.among(workers), number)).collect();
             let test = |worker| Test {
                 suspect: suspect.clone(),

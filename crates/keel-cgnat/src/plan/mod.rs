@@ -3,6 +3,8 @@
 mod bgp;
 mod filter;
 mod floods;
+#[cfg(test)]
+mod lane_tests;
 mod radius;
 mod records;
 mod requirements;
@@ -10,6 +12,7 @@ mod requirements;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -19,7 +22,8 @@ use anyhow::{Result, bail, ensure};
 use keel_functions::{CollectorProtocol, LogSettings, Occupancy, Placement, Plan};
 use keel_node::config::policy;
 use keel_node::function::{self, Policy};
-use keel_state::{DerivedSize, Format, ShardId};
+use keel_packet::rss::{Abilities, Lanes};
+use keel_state::{DerivedSize, Format, ShardId, Side};
 use toml::{Table, Value};
 
 pub use self::bgp::Bgp;
@@ -274,6 +278,18 @@ impl function::Plan for NodePlan {
                 .run()
                 .await
         })
+    }
+
+    fn has_lanes(&self) -> bool {
+        self.plan.has_lanes()
+    }
+
+    fn card_keys(&self, side: Side, card: Abilities) -> Vec<Lanes> {
+        self.plan.card_keys(side, card)
+    }
+
+    fn sample(&self, side: Side) -> Vec<(IpAddr, ShardId)> {
+        self.plan.sample(side)
     }
 
     fn addresses_of(&self, shard: ShardId) -> Vec<String> {

@@ -189,7 +189,7 @@ fn a_partner_with_many_workers_hears_of_each_path_often_enough_to_find_it_dead_i
                 }
             }
         }
-        let pairs = worker_pairs(SETTINGS.shards, workers, peer_workers);
+        let pairs = worker_pairs(SETTINGS.shards, workers, &registration(1, peer_workers));
         let untold = pairs.iter().filter(|pair| !told.contains(pair)).count();
         assert_eq!(untold, 0, "with {workers} and {peer_workers} workers");
     }

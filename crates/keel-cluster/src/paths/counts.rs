@@ -7,12 +7,15 @@ use keel_state::{Member, NodeId, Time, WorkerNumber};
 use serde::{Deserialize, Serialize};
 
 use super::Finding;
-use crate::WorkerLoad;
+use crate::{Registration, WorkerLoad};
 
 /// The pairs of workers, one on each of two nodes, that can run a shard in common and so send to each other.
-pub fn worker_pairs(shards: usize, workers: usize, peer_workers: usize) -> BTreeSet<(usize, usize)> {
-    let numbers = (0..shards.min(workers * peer_workers)).map(|number| WorkerNumber(number as u16));
-    numbers.map(|number| (number.among(workers), number.among(peer_workers))).collect()
+pub fn worker_pairs(shards: usize, workers: usize, peer: &Registration) -> BTreeSet<(usize, usize)> {
+    let (peer_workers, mut is_pair) = (peer.usable_workers(), vec![false; workers * peer.usable_workers()]);
+    for number in WorkerNumber::all(shards, peer.has_lanes) {
+        is_pair[number.among(workers) * peer_workers + number.among(peer_workers)] = true;
+    }
+    (0..is_pair.len()).filter(|&at| is_pair[at]).map(|at| (at / peer_workers, at % peer_workers)).collect()
 }
 
 /// What has been sent on a path since it began.

@@ -12,6 +12,8 @@ pub(super) const NOBODY: usize = usize::MAX;
 pub(super) struct Board {
     zones: Vec<usize>,
     workers: usize,
+    /// By shard.
+    worker_of: Vec<usize>,
     present: Vec<usize>,
     /// By node, and the least of those that are present. There are none until they are known to differ.
     weights: Option<(Vec<u32>, u32)>,
@@ -30,11 +32,12 @@ pub(super) struct Board {
 type Cost = (usize, u32, u32, u32);
 
 impl Board {
-    pub fn new(zones: Vec<usize>, workers: usize, shards: usize) -> Self {
-        let nodes = zones.len();
+    pub fn new(zones: Vec<usize>, workers: usize, worker_of: Vec<usize>) -> Self {
+        let (nodes, shards) = (zones.len(), worker_of.len());
         Self {
             zones,
             workers,
+            worker_of,
             present: Vec::new(),
             weights: None,
             choices: vec![[NOBODY; CHOICES]; shards],
@@ -111,14 +114,14 @@ impl Board {
         let (mut surplus, mut backups) = (vec![0; self.workers], vec![0; self.zones.len()]);
         for (node, step) in [(from, 1), (to, -1)] {
             for &shard in &self.owned[node] {
-                surplus[shard % self.workers] += step;
+                surplus[self.worker_of[shard]] += step;
                 backups.get_mut(self.choices[shard][1]).into_iter().for_each(|count| *count += step);
             }
         }
         let merit = |shard: usize| {
             let backup = self.choices[shard][1];
             let can_stay = self.zones.get(backup) != Some(&self.zones[to]);
-            (surplus[shard % self.workers], can_stay, backups.get(backup).copied())
+            (surplus[self.worker_of[shard]], can_stay, backups.get(backup).copied())
         };
         let best = (0..self.owned[from].len()).max_by_key(|&at| merit(self.owned[from][at]));
         self.owned[from].swap_remove(best.expect("it has more than another"))
@@ -192,7 +195,7 @@ impl Board {
             let counts = &self.follows[self.pair(earlier, node)..];
             cost.0 += usize::from(self.zones[earlier] == self.zones[node]);
             cost.1 += u32::from(counts[self.workers]);
-            cost.2 += u32::from(counts[shard % self.workers]);
+            cost.2 += u32::from(counts[self.worker_of[shard]]);
         }
         let Some((weights, least)) = &self.weights else { return cost };
         let weight = weights[node];
@@ -205,7 +208,7 @@ impl Board {
         *load = load.strict_add_signed(step.into());
         for &earlier in choices[..choice].iter().filter(|&&earlier| earlier != NOBODY) {
             let pair = self.pair(earlier, choices[choice]);
-            for at in [pair + self.workers, pair + shard % self.workers] {
+            for at in [pair + self.workers, pair + self.worker_of[shard]] {
                 self.follows[at] = self.follows[at].strict_add_signed(step);
             }
         }

@@ -39,6 +39,7 @@ pub struct Layout {
     sites: Vec<Site>,
     /// Those of the first node. The others are taken to have as many.
     workers: usize,
+    has_lanes: bool,
 }
 
 impl Layout {
@@ -50,7 +51,7 @@ impl Layout {
             let weight = node.weight.unwrap_or(node.usable_workers() as u16).max(1).into();
             layout.sites.push(Site { node: node.member.node, zone, weight, gone: node.gone });
             if layout.workers == 0 && !node.gone {
-                layout.workers = node.workers;
+                (layout.workers, layout.has_lanes) = (node.workers, node.has_lanes);
             }
         }
         layout
@@ -71,12 +72,23 @@ impl Placement {
     /// The same on every node that knows the same layout.
     pub fn new(layout: Layout, shards: usize) -> Self {
         let zones = layout.sites.iter().map(|site| site.zone).collect();
-        let mut board = Board::new(zones, layout.workers.max(1), shards);
+        let (nodes, workers) = (layout.sites.len(), layout.workers.max(1));
+        let number = |shard: u16| layout.has_lanes.then(|| WorkerNumber::in_lanes(ShardId(shard), shards));
+        let worker_of = |shard: u16| number(shard).unwrap_or(WorkerNumber(shard)).among(workers);
+        let worker_of = Vec::from_iter((0..shards as u16).map(worker_of));
+        let order = workers::in_turns(&worker_of, workers);
+        let mut board = Board::new(zones, workers, order.iter().map(|&shard| worker_of[shard]).collect());
         (0..layout.sites.len()).for_each(|node| board.join(node));
         (0..layout.sites.len()).filter(|&node| layout.sites[node].gone).for_each(|node| board.leave(node));
         board.weigh(layout.sites.iter().map(|site| site.weight).collect());
-        let choices = board.into_choices();
-        let workers = workers::assign(&choices, layout.sites.len(), layout.workers.max(1));
+        let mut choices = vec![[NOBODY; CHOICES]; shards];
+        order.into_iter().zip(board.into_choices()).for_each(|(shard, its_own)| choices[shard] = its_own);
+        let workers = if layout.has_lanes {
+            workers::swap(&mut choices, &worker_of, nodes, workers);
+            (0..shards as u16).map(number).collect()
+        } else {
+            workers::assign(&choices, nodes, workers)
+        };
         Self { choices, workers, layout, homes: BTreeMap::new() }
     }
 

@@ -128,12 +128,44 @@ fn a_change_of_one_weight_moves_little_more_than_the_difference() {
 
 #[test]
 fn no_worker_of_a_national_cluster_has_far_more_than_its_share() {
-    let placement = Placement::new(Layout::new(&nodes(48, 3, 32)), 4608);
-    let mut counts = [[[0; 32]; 48]; 2];
-    for shard in (0..4608).map(ShardId) {
-        let worker = placement.worker(shard).unwrap_or(WorkerNumber(shard.0)).among(32);
-        placement.ranking(shard).zip(&mut counts).for_each(|(node, role)| role[node.index()][worker] += 1);
+    for has_lanes in [false, true] {
+        let nodes = Vec::from_iter(nodes(48, 3, 32).into_iter().map(|it| Registration { has_lanes, ..it }));
+        let placement = Placement::new(Layout::new(&nodes), 4608);
+        let mut counts = [[[0; 32]; 48]; 2];
+        for shard in (0..4608).map(ShardId) {
+            let worker = placement.worker(shard).unwrap_or(WorkerNumber(shard.0)).among(32);
+            placement
+                .ranking(shard)
+                .zip(&mut counts)
+                .for_each(|(node, role)| role[node.index()][worker] += 1);
+        }
+        let most = counts.map(|role| role.into_iter().flatten().max().unwrap());
+        assert!(
+            most[0] == 3 && most[1] <= 5,
+            "{most:?}, where an even share is 3, and lanes are {has_lanes}"
+        );
     }
-    let most = counts.map(|role| role.into_iter().flatten().max().unwrap());
-    assert!(most[0] == 3 && most[1] <= 5, "{most:?}, where an even share is 3");
+}
+
+#[test]
+fn with_lanes_each_worker_has_one_stretch_of_the_shards_and_each_node_as_much_of_it() {
+    for workers in [2, 3, 4, 6, 12] {
+        let nodes =
+            Vec::from_iter(nodes(4, 0, workers).into_iter().map(|it| Registration { has_lanes: true, ..it }));
+        let (placement, holders) = (Placement::new(Layout::new(&nodes), 144), holders(&nodes, 144, None));
+        for (worker, stretch) in holders.chunks(144 / workers).enumerate() {
+            let mut shards = (0..stretch.len()).map(|at| ShardId((worker * stretch.len() + at) as u16));
+            assert!(shards.all(|shard| placement.worker(shard).unwrap().among(workers) == worker));
+            assert_eq!(spread(stretch, 0), (36 / workers, 36 / workers));
+        }
+    }
+}
+
+#[test]
+fn with_lanes_a_node_that_joins_a_national_cluster_takes_at_most_twice_the_copies() {
+    let all = Vec::from_iter(nodes(48, 3, 32).into_iter().map(|it| Registration { has_lanes: true, ..it }));
+    let without_lanes = nodes(48, 3, 32);
+    let made = [all, without_lanes]
+        .map(|it| copies_made(&holders(&it[..47], 4608, None), &holders(&it, 4608, None)));
+    assert!(made[0] <= 2 * made[1], "{made:?} copies with lanes and without, for a share of 192");
 }

@@ -1,7 +1,8 @@
 //! Evens out the shards of each node's workers, where their own numbers would not.
 //!
 //! The board spreads the shards that two nodes share over the workers. Among many nodes, two share fewer than they have workers, and
-//! chance then decides how many one worker backs up.
+//! chance then decides how many one worker backs up. With lanes a shard's worker is given, so the shard gets other nodes. Without, it
+//! gets another worker.
 
 use keel_state::WorkerNumber;
 
@@ -11,6 +12,47 @@ use super::board::CHOICES;
 const TOLERATED: usize = 2;
 /// An owner does about this many times the work of a backup.
 const OWNERS_WORK: usize = 4;
+
+/// The shards in an order in which the workers take turns, as they do by their own numbers. The board deals neighbours to one node.
+pub(super) fn in_turns(worker_of: &[usize], workers: usize) -> Vec<usize> {
+    let (mut order, mut turns) = (Vec::from_iter(0..worker_of.len()), vec![0; workers]);
+    let turn_of = Vec::from_iter(worker_of.iter().map(|&worker| {
+        turns[worker] += 1;
+        turns[worker]
+    }));
+    order.sort_by_key(|&shard| turn_of[shard]);
+    order
+}
+
+/// Has shards swap all their choices, wherever a worker would have too many in one role. No node's share changes.
+pub(super) fn swap(choices: &mut [[usize; CHOICES]], worker_of: &[usize], nodes: usize, workers: usize) {
+    if choices.iter().any(|choice| choice[1] >= nodes) {
+        return;
+    }
+    for (role, tolerated) in [(0, 0), (1, TOLERATED)] {
+        // By node and worker.
+        let mut counts = vec![vec![0; workers]; nodes];
+        choices.iter().zip(worker_of).for_each(|(choice, &worker)| counts[choice[role]][worker] += 1);
+        let even = |of_node: &Vec<usize>| of_node.iter().sum::<usize>().div_ceil(workers);
+        let most = Vec::from_iter(counts.iter().map(|it| even(it) + tolerated));
+        for shard in 0..choices.len() {
+            let (node, worker) = (choices[shard][role], worker_of[shard]);
+            if counts[node][worker] <= most[node] {
+                continue;
+            }
+            let gaining = |other: usize| [(node, worker_of[other]), (choices[other][role], worker)];
+            let fits = |&other: &usize| {
+                choices[other][..role] == choices[shard][..role]
+                    && gaining(other).iter().all(|&(node, worker)| counts[node][worker] < most[node])
+            };
+            // The nearest, so that one more node changes few of the swaps.
+            let Some(other) = (shard..choices.len()).chain(0..shard).find(fits) else { continue };
+            gaining(other).into_iter().for_each(|(node, worker)| counts[node][worker] += 1);
+            [shard, other].into_iter().for_each(|it| counts[choices[it][role]][worker_of[it]] -= 1);
+            choices.swap(shard, other);
+        }
+    }
+}
 
 /// A worker for each shard, if its own number will not do.
 pub(super) fn assign(

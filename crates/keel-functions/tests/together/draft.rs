@@ -141,12 +141,13 @@ pub struct Draft {
 
 impl Draft {
     /// A valid one, with little in it.
-    pub fn new(has_ipv6: bool, random: &mut StdRng) -> Self {
+    pub fn new(has_ipv6: bool, has_lanes: bool, random: &mut StdRng) -> Self {
         let fixed = [
             ("nat.first_port", &*FIRST_PORT.to_string()),
             ("nat.port_block", &PORT_BLOCK.to_string()),
             ("nat.port_rest_s", ["0", "25", "25", "65"].choose(random).unwrap()),
             ("nat.pool", "['198.18.0.1', '198.18.0.2']"),
+            ("nat.placement.lanes", &has_lanes.to_string()),
             ("log.directory", "'unused'"),
             ("log.collector", "'unused:4739'"),
             ("flows.max", "2000"),

@@ -66,8 +66,11 @@ impl Story {
         let random = &mut StdRng::seed_from_u64(seed);
         // Only a cluster without it can turn its firewall off.
         let has_ipv6 = seed % 10 != 8;
-        let (shards, keys, mut draft) =
-            (random.random_range(1..=2), draft::keys(), Draft::new(has_ipv6, random));
+        let (shards, keys, mut draft) = (
+            random.random_range(1..=2),
+            draft::keys(),
+            Draft::new(has_ipv6, !seed.is_multiple_of(3), random),
+        );
         for key in &keys {
             let mut next = draft.clone();
             next.change(key, &[], random);

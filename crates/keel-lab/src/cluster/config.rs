@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use toml::{Table, toml};
 
-use super::{Setting, Spec, Wire, etcd, etcd_tls, fencing, node_name, rings, wire};
+use super::{CardKind, Setting, Spec, Wire, etcd, etcd_tls, fencing, node_name, rings, wire};
 use crate::addresses::{
     AFTR, AUTONOMOUS_SYSTEM, ICMPV6_SOURCE, IPV6_SUBSCRIBERS, NAT64_PREFIX, Network, SUBSCRIBER_LENGTH, Side,
     router_asn,
@@ -101,6 +101,9 @@ pub(crate) fn write_configs(directory: &Path, spec: &Spec, hosts: &[Host], route
             for section in ["nat64", "ds_lite"] {
                 config.get_mut("ipv6").and_then(|ipv6| ipv6.as_table_mut()?.remove(section));
             }
+        }
+        if spec.card == CardKind::Lanes {
+            rings::tell_cards(&mut config, spec.wire, node);
         }
         rings::share_a_card_if_tagged(&mut config, spec.wire);
         fs::write(config_path(directory, node), config.to_string())?;

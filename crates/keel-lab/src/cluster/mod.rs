@@ -34,7 +34,7 @@ pub use fencing::FENCE_AGENT;
 pub use function::Function;
 pub use loss::{Loss, Port};
 pub use reports::{Event, Flow, NodeState, NodeStatus, ShardStatus, Stall, Status};
-pub use rings::{Delay, Fabric};
+pub use rings::{CardKind, Delay, Fabric};
 pub use setting::Setting;
 pub use switch::Switch;
 pub use wire::{Wire, xdp_port};
@@ -55,6 +55,8 @@ pub struct Spec {
     pub on_sockets: Vec<usize>,
     /// On rings: how much longer a frame takes from one node's rings to another node.
     pub delay: Duration,
+    /// On rings: how the cards choose among the workers of a node.
+    pub card: CardKind,
     /// The external addresses.
     pub pool: Ipv4Net,
     /// Changes to every node's configuration, applied in order.
@@ -98,6 +100,7 @@ impl Spec {
             wire: Wire::Vxlan,
             on_sockets: Vec::new(),
             delay: Duration::ZERO,
+            card: CardKind::Hash,
             pool: DEFAULT_POOL,
             settings: Vec::new(),
             node_settings: Vec::new(),

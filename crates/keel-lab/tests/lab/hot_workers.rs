@@ -64,7 +64,7 @@ fn shards_follow_weights_and_leave_hot_workers_and_a_lack_of_room_is_warned_of()
     };
 
     let (shards, heavy): (Vec<_>, Vec<_>) =
-        in_shards(owned("n1").filter(|shard| shard % 2 == 0).collect()).into_iter().unzip();
+        in_shards(owned("n1").filter(|&shard| shard < u32::from(SHARDS / 2)).collect()).into_iter().unzip();
     under_load(&heavy, 400.0, || {
         wait::until("a shard to go to the idle worker of n1", || {
             let entries = shards.iter().map(|shard| lab.cluster().get_from_etcd(&format!("shards/{shard}")));

@@ -56,13 +56,7 @@ impl Forwarding {
         if let Some(hop) = self.beside[side as usize] {
             let (node, headers) = &self.hops[side as usize][hop];
             let hash = flow_hash(packet.source, packet.destination);
-            self.outlet.add(
-                (*node, side),
-                &headers[usize::from(packet.is_ipv6())],
-                hash,
-                packet.wire_len(),
-                write,
-            );
+            self.outlet.add((*node, side), &headers[usize::from(packet.is_ipv6())], hash, packet, write);
         }
     }
 }
@@ -76,13 +70,7 @@ impl Wire for Forwarding {
         let Some(&(node, ref headers)) = hops.get(hop) else { return };
         match &mut self.bundles {
             Some(bundles) if node != bundles.here => bundles.add_packet(node, side, packet.len, write),
-            _ => self.outlet.add(
-                (node, side),
-                &headers[usize::from(packet.is_ipv6())],
-                hash,
-                packet.wire_len(),
-                write,
-            ),
+            _ => self.outlet.add((node, side), &headers[usize::from(packet.is_ipv6())], hash, packet, write),
         }
     }
 }

@@ -162,6 +162,10 @@ pub(super) fn wire(wire: &Wire) -> Result<()> {
         "`wire.asn` is set, but no router has an `asn`; give one to each that speaks BGP"
     );
     wire.memif.iter().try_for_each(memif)?;
+    ensure!(
+        wire.rss_file.as_ref().is_none_or(|file| wire.ring_slots().is_some() && file.file_name().is_some()),
+        "`wire.rss_file` is for the server of memif interfaces or of DPDK's virtual devices; name a file on such a wire, or leave it out"
+    );
     wire.dpdk.iter().try_for_each(|it| dpdk(wire, it))?;
     for (section, network) in [("wire.inside", &wire.inside), ("wire.outside", &wire.outside)] {
         one_kind_of_wire(wire, section, network)?;

@@ -112,6 +112,7 @@ impl Config {
                 config.cluster.etcd_tls.load(EtcdTls::SETTINGS, &config.cluster.etcd, folder)?;
         }
         config.node.last_run_file = folder.join(&config.node.last_run_file);
+        config.wire.rss_file.iter_mut().for_each(|file| *file = folder.join(&file));
         config.wire.memif.iter_mut().for_each(|memif| memif.socket = folder.join(&memif.socket));
         Ok(config)
     }

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ipnet::IpNet;
-use keel_state::{DerivedSize, Format, Formats, ShardId, TableSize};
+use keel_packet::rss::{Abilities, Lanes};
+use keel_state::{DerivedSize, Format, Formats, ShardId, Side, TableSize};
 
 use super::policy::Policy;
 use super::records::Records;
@@ -149,6 +150,22 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         _folder: PathBuf,
     ) -> Pin<Box<dyn Future<Output = Result<usize>>>> {
         Box::pin(async { Ok(0) })
+    }
+
+    /// Whether shards with neighbouring numbers have neighbouring lanes, so that each worker should have a stretch of them. It is
+    /// a fixed setting.
+    fn has_lanes(&self) -> bool {
+        false
+    }
+
+    /// Keys by which a card might tell the shard of a packet from `side`, the likeliest first.
+    fn card_keys(&self, _side: Side, _card: Abilities) -> Vec<Lanes> {
+        Vec::new()
+    }
+
+    /// Addresses to try those keys on, each with its shard: sources for the inside, and destinations for the outside.
+    fn sample(&self, _side: Side) -> Vec<(IpAddr, ShardId)> {
+        Vec::new()
     }
 
     /// The addresses by which an operator would know a shard, for `forget`.

@@ -32,6 +32,7 @@ mod infrastructure;
 mod introspection;
 mod join;
 mod kernel_drops;
+mod lanes;
 mod leave;
 mod mailbox;
 mod main_thread;
@@ -161,6 +162,7 @@ async fn serve(mut config: Config, function: Parts) -> Result<()> {
         shard_workers: shard_workers.clone(),
     };
     let extension = (function.start_extension)(&config, &me, handle.clone())?;
+    lanes::start(&config, handle.clone())?;
     let (mut workers, mut from_workers) = (Vec::new(), Vec::new());
     let parts = lanes.into_iter().zip(ports).zip(mailboxes.into_iter().zip(siblings));
     for (number, ((lane, port), ((to_worker, mail), siblings))) in parts.enumerate() {

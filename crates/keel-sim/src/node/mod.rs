@@ -66,6 +66,7 @@ impl World {
             weight: self.setup.worker_capacity.is_none().then_some(1),
             worker_capacity: self.setup.worker_capacity,
             formats: self.admitted_formats(node),
+            has_lanes: self.setup.plan.has_lanes(),
             ..Registration::new(member, &node.to_string(), address, workers)
         };
         let now = self.nodes[node].clock(self.now);

@@ -33,6 +33,7 @@ impl Setup {
 
     fn draw_file(&self, random: &mut impl Rng) -> Plan {
         let (mut file, shards) = (json!(self.plan.settings()), self.control.shards);
+        file["nat"]["placement"] = json!({ "lanes": self.plan.has_lanes() });
         // In the founding file, a pool that is too small for the shards has its subscribers pinned.
         let sizes =
             POOLS.map(|_| *[2, shards + 1, 2 * shards, 2 * shards].choose(random).expect("there are some"));

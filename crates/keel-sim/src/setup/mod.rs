@@ -142,6 +142,9 @@ impl Setup {
         if !is_mixed {
             settings["timeouts"]["query_ports"] = serde_json::json!([]);
         }
+        // Some clusters are from before there were lanes.
+        settings["nat"]["placement"] =
+            serde_json::json!({ "lanes": !(nodes + shards + copies).is_multiple_of(3) });
         features.inspect(|features| features.add_to(&mut settings, shards));
         bulk.inspect(|bulk| bulk.add_to(&mut settings));
         let settings = serde_json::from_value(settings).expect("the settings are well formed");
@@ -196,7 +199,8 @@ impl Setup {
         self.with_wide_records(file)
     }
 
-    pub fn with_wide_records(mut self, file: serde_json::Value) -> Self {
+    pub fn with_wide_records(mut self, mut file: serde_json::Value) -> Self {
+        file["nat"]["placement"] = serde_json::json!({ "lanes": self.plan.has_lanes() });
         let settings = serde_json::from_value(file).expect("the settings are well formed");
         self.plan =
             Arc::new(Plan::new(settings, self.control.shards as u16).expect("the settings are valid"));

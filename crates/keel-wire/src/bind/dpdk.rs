@@ -1,6 +1,6 @@
 //! Opens devices through DPDK, or says what that would take.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keel_dpdk::{
@@ -9,8 +9,8 @@ use keel_dpdk::{
 use keel_io::xdp::Interface;
 use tracing::warn;
 
-use super::dpdk_links;
 use super::group::{self, Group};
+use super::{card, dpdk_links};
 use crate::rings::{Queues, dpdk};
 use crate::settings::{Dpdk, Settings, Steering};
 
@@ -102,6 +102,8 @@ pub(super) fn open(settings: &Settings, dpdk: &Dpdk, group: &Group) -> Result<Ve
             })?;
         }
     }
+    let ports = Vec::from_iter(ports.into_iter().map(Arc::new));
+    interfaces(group).zip(&ports).for_each(|(devices, port)| card::note_open(devices.clone(), port.clone()));
     dpdk_links::watch(ports)?;
     Ok(all)
 }

@@ -1,5 +1,6 @@
 //! Watches the links of the node's DPDK devices.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -13,13 +14,13 @@ const TRY_AGAIN: Duration = Duration::from_millis(5);
 const LOOK_AGAIN: Duration = Duration::from_millis(500);
 
 /// Gives the links a moment to come up, and then starts a thread that logs each change.
-pub(super) fn watch(ports: Vec<Port>) -> Result<()> {
+pub(super) fn watch(ports: Vec<Arc<Port>>) -> Result<()> {
     let start = Instant::now();
-    while !ports.iter().all(Port::is_up) && start.elapsed() < PATIENCE {
+    while !ports.iter().all(|port| port.is_up()) && start.elapsed() < PATIENCE {
         std::thread::sleep(TRY_AGAIN);
     }
     let watch = move || loop {
-        for device in ports.iter().flat_map(Port::devices) {
+        for device in ports.iter().flat_map(|port| port.devices()) {
             link_faults::note(device.name(), (!device.is_up()).then_some(Fault::Down));
         }
         std::thread::sleep(LOOK_AGAIN);

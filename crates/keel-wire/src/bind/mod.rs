@@ -1,5 +1,6 @@
 //! Opens the wire that the configuration names.
 
+mod card;
 mod dpdk;
 mod dpdk_links;
 pub(crate) mod group;
@@ -18,6 +19,7 @@ use std::net::Ipv4Addr;
 use anyhow::{Result, bail};
 use keel_io::xdp::Interface;
 
+pub use self::card::Card;
 pub use self::link_faults::link_warnings;
 pub use self::xdp::wait_for_last_run;
 use super::{NeighbourSockets, Port};

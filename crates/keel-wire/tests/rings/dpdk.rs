@@ -314,5 +314,5 @@ fn an_mtu_that_one_card_cannot_carry_leaves_all_of_them_alone() {
 }
 
 pub fn notes() -> String {
-    std::fs::read_to_string(std::env::var_os(NOTES).unwrap()).unwrap()
+    String::from_utf8_lossy(&std::fs::read(std::env::var_os(NOTES).unwrap()).unwrap()).into_owned()
 }

@@ -1,7 +1,10 @@
 //! The DPDK wire on the profile of each common driver.
 
 use etherparse::{Ipv4HeaderSlice, Ipv6HeaderSlice};
-use keel_dpdk::{Environment, Fields, Setup};
+use keel_dpdk::{Environment, Setup};
+use keel_packet::rss::{Fields, Key, Rss};
+use keel_state::Side;
+use keel_wire::Card;
 use keel_wire::link::Bound;
 
 use crate::dpdk::{notes, refusal, rig, with_driver};
@@ -165,5 +168,30 @@ fn a_card_takes_a_key_and_a_new_table() {
         let wanted =
             ["shares 64 64 0", "shares 32 96 0", &format!("key {} for 0x8000000000000004\n", "k".repeat(40))];
         assert!(port.table_size() == 128 && wanted.iter().all(|it| notes().contains(it)), "{}", notes());
+    });
+}
+
+#[test]
+fn a_sides_card_is_given_lanes_and_an_even_hash_again_unless_that_is_turned_off() {
+    with_driver("net_card", || {
+        let server = Server::start();
+        let mut settings = server.dpdk_settings(2, "");
+        let _open = keel_wire::bind(&settings).unwrap();
+        let mut card = Card::of(&settings.wire, Side::Outside).unwrap();
+        assert_eq!(card.abilities().table_bits, 7);
+        card.set(Some(&Rss { key: Key([b'k'; 52]), fields: Fields::All, table: vec![1, 0, 1, 1] }), 2)
+            .unwrap();
+        let since_key =
+            || notes().split_once(&format!("0: key {}", "k".repeat(40))).expect("no key").1.to_owned();
+        assert!(since_key().contains("0: RSS shares 32 96 0"), "{}", notes());
+        card.set(None, 2).unwrap();
+        assert!(
+            since_key().contains("0: key mZV") && since_key().contains("0: RSS shares 64 64 0"),
+            "{}",
+            notes()
+        );
+
+        settings.wire.dpdk.as_mut().unwrap().lanes = false;
+        assert!(Card::of(&settings.wire, Side::Outside).is_none());
     });
 }

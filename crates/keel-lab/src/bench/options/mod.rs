@@ -11,7 +11,7 @@ use keel_load::net::{Medium, Transport};
 use serde::Serialize;
 
 pub use self::remote::Remote;
-use crate::cluster::{Delay, Fabric, Setting, Wire};
+use crate::cluster::{CardKind, Delay, Fabric, Setting, Wire};
 
 /// Exits with 0 on a pass, 1 on a breach, an unjudged flow or an error, 4 if a live flow had three probes dropped,
 /// and 3 if the run only missed a limit or was void.
@@ -52,6 +52,9 @@ pub struct Options {
     /// How the routers choose a node
     #[arg(long, value_enum, default_value_t = Steering::Ecmp)]
     pub steering: Steering,
+    /// On rings, how the lab's cards choose among a node's workers [default: lanes]
+    #[arg(long, value_enum)]
+    pub card: Option<CardKind>,
     /// Worker threads on each node
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=127))]
     pub workers: u8,
@@ -94,6 +97,12 @@ pub struct Options {
     /// On rings, add this many threads that only read what the nodes send. For over 10 Gbit/s from a worker
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub readers: u8,
+    /// On rings, the threads that copy frames from node to node [default: one for every two workers]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    pub switch_threads: Option<u8>,
+    /// The first node owns nearly every shard, so that with --steering direct a small generator can saturate its workers
+    #[arg(long, conflicts_with = "at")]
+    pub one_owner: bool,
     /// Give each worker and each of the generator's threads a CPU of its own even if the load is light
     #[arg(long)]
     pub pin: bool,
@@ -114,6 +123,10 @@ impl Options {
             "--delay-us is for nodes on rings; add --wire memif"
         );
         ensure!(self.wire.has_rings() || self.readers == 0, "--readers is for rings; add --wire memif");
+        ensure!(
+            self.card != Some(CardKind::Lanes) || self.wire.has_rings() && self.subject != SubjectKind::Other,
+            "--card lanes is for Keel on rings, since elsewhere the lab has no card for it to set; add --wire memif"
+        );
         let is_other = self.subject == SubjectKind::Other;
         ensure!(is_other == self.command.is_some(), "--subject other and --command go together; give both");
         ensure!(!is_other || self.wire == Wire::Memif, "another NAT attaches by memif; add --wire memif");
@@ -156,7 +169,8 @@ impl Options {
     pub(super) fn fabric_threads(&self) -> usize {
         match self.wire {
             _ if self.subject == SubjectKind::Other => 0,
-            Wire::Memif | Wire::Dpdk => Fabric::threads(usize::from(self.nodes) * usize::from(self.workers)),
+            Wire::Memif | Wire::Dpdk => (self.switch_threads.map(usize::from))
+                .unwrap_or(Fabric::threads(usize::from(self.nodes) * usize::from(self.workers))),
             Wire::Vxlan | Wire::Xdp => 0,
         }
     }

@@ -20,6 +20,7 @@ use super::cores;
 use super::observed::Observed;
 use super::options::{Options, Steering, SubjectKind};
 use super::watch::Sample;
+use crate::cluster::CardKind;
 
 /// A node was last heard no longer than this before the fault that silenced it.
 const LAST_HEARD_WITHIN: Nanos = SECOND / 10;
@@ -50,6 +51,8 @@ pub struct Report {
     /// Null for a lab on one machine.
     pub machines: Option<Machines>,
     pub steering: Steering,
+    /// Null unless the nodes are on rings.
+    pub card: Option<CardKind>,
     pub warmup_s: f64,
     pub seconds: f64,
     /// Whether `--seconds` ended the run before its last phase did.
@@ -70,6 +73,8 @@ pub struct Report {
     pub bytes_per_flow_copy: Option<f64>,
     pub replication_bytes_per_packet: Option<f64>,
     pub hand_off_bytes_per_packet: Option<f64>,
+    /// The share of the packets from the routers that reached a worker other than their shard's.
+    pub passed_between_workers: Option<f64>,
     /// Of the worst fault.
     pub reprotect_s: f64,
     pub false_failovers: usize,
@@ -171,6 +176,10 @@ impl Report {
             cpu: cores::describe(),
             machines: None,
             steering: options.steering,
+            card: options.wire.has_rings().then(|| match options.subject {
+                SubjectKind::Keel | SubjectKind::Unreplicated => options.card.unwrap_or(CardKind::Lanes),
+                _ => CardKind::Hash,
+            }),
             warmup_s: scenario.start() as f64 / 1e9,
             seconds,
             cut_short: scenario.is_cut_short(),
@@ -186,6 +195,11 @@ impl Report {
             replication_bytes_per_packet: per_packet("log_bytes"),
             // With `direct` steering there may be none to count.
             hand_off_bytes_per_packet: per_packet("hand_off_bytes").or(per_packet("log_bytes").map(|_| 0.0)),
+            passed_between_workers: counters.get("packets_in").map(|&all| {
+                counters
+                    .get("packets_passed_between_workers")
+                    .map_or(0.0, |&passed| passed as f64 / all as f64)
+            }),
             reprotect_s: faults.iter().map(|fault| fault.reprotect_s).fold(0.0, f64::max),
             false_failovers,
             packets_unaccounted,

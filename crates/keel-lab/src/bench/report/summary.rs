@@ -158,6 +158,9 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
             format!("{log:.1} bytes of replication and {hand_off:.1} of hand-off for each packet"),
         );
     }
+    if let Some(passed) = report.passed_between_workers.filter(|_| report.workers > 1) {
+        row("between workers", format!("{:.2}% of packets were passed", 100.0 * passed));
+    }
     let drops = report
         .counters
         .iter()

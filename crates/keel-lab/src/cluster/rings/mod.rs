@@ -41,6 +41,16 @@ impl From<Delay> for Duration {
     }
 }
 
+/// How the cards towards the routers choose a worker's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CardKind {
+    /// By a hash of the flow, whatever the node says
+    Hash,
+    /// By Toeplitz, with the key and the table that the node gives them
+    Lanes,
+}
+
 /// One node's cards.
 #[derive(Clone)]
 struct Cards {
@@ -69,6 +79,16 @@ pub(super) fn configure(config: &mut Table, wire: Wire, directory: &Path, node: 
     Ok(())
 }
 
+/// Has a node on rings tell its cards how to choose among its workers, if it has several.
+pub(super) fn tell_cards(config: &mut Table, wire: Wire, node: usize) {
+    let workers = config["node"].get("workers").and_then(Value::as_integer).unwrap_or(1);
+    if let Some(section) =
+        config["wire"].as_table_mut().filter(|it| workers > 1 && it.contains_key(wire.name()))
+    {
+        section.entry("rss_file").or_insert(format!("{}.rss", node_name(node)).into());
+    }
+}
+
 /// An outside that has a VLAN is on the inside's card.
 pub(super) fn share_a_card_if_tagged(config: &mut Table, wire: Wire) {
     let section = &mut config["wire"];
@@ -87,8 +107,11 @@ impl Cluster {
     /// Makes a node's cards, which it can connect to for as long as they are kept.
     fn make_cards(&self, node: usize) -> Result<Cards> {
         let [inside, outside] = Side::ALL.map(|side| Steering::ByFlow(side.node(node)));
-        let peers = Steering::ByPort(Config::load::<AnyFunction>(&self.config_file(node))?.node.port);
+        let config = Config::load::<AnyFunction>(&self.config_file(node))?;
+        let peers = Steering::ByPort(config.node.port);
         let cards = cards::listen(&socket(self.site.directory(), node), &[inside, outside, peers])?;
-        Ok(Cards { sides: Side::ALL.map(|side| cards[side as usize].clone()), peers: cards[PEERS].clone() })
+        let sides = Side::ALL.map(|side| cards[side as usize].clone());
+        config.wire.rss_file.iter().try_for_each(|file| keel_load::rss::follow(file.clone(), &sides))?;
+        Ok(Cards { sides, peers: cards[PEERS].clone() })
     }
 }

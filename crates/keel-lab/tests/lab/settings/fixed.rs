@@ -55,7 +55,12 @@ fn it_does_not_matter_which_of_the_two_created_the_cluster() -> Result<()> {
 
 #[test]
 fn every_fixed_setting_has_a_disagreement_and_is_marked_in_the_example() -> Result<()> {
-    let fixed: BTreeSet<_> = example(&[])?.spec().settings.into_keys().collect();
+    let [usual, without_lanes] = [example(&[])?, example(&["nat.placement.lanes=false"])?];
+    // A node has lanes if its cluster does, whatever its file says. So the files of an older cluster need no edit.
+    usual.check_fixed_settings(&without_lanes.spec())?;
+    without_lanes.check_fixed_settings(&usual.spec())?;
+    let fixed: BTreeSet<_> = without_lanes.spec().settings.into_keys().collect();
+    assert_eq!(usual.spec().settings.len(), fixed.len() + 1);
     assert_eq!(
         fixed,
         DISAGREEMENTS.map(|(named, _)| named.to_owned()).into(),

@@ -1,11 +1,14 @@
 //! Gathers a lane's frames for each queue of each node, in order, so that they are sent together.
 
+use std::sync::Arc;
+
 use keel_packet::ethernet::HEADER_LEN;
 
 use super::{Queue, Sink, ends_of};
 use crate::Side;
-use crate::frame::{IPV6_GROWTH, LARGEST_FRAME};
+use crate::frame::{IPV6_GROWTH, LARGEST_FRAME, Packet};
 use crate::headers::pick;
+use crate::rss::{self, Hasher};
 
 /// A batch is sent at once when it has this many frames, or bytes.
 const FRAMES: usize = 64;
@@ -24,6 +27,8 @@ pub struct Batches {
     queues: usize,
     /// By node, side and queue.
     all: Vec<Batch>,
+    /// By node and side: what its card had at the last flush.
+    hashers: Vec<(u64, Option<Arc<Hasher>>)>,
     pub unsent: u64,
 }
 
@@ -38,7 +43,13 @@ impl Batches {
                 bounds: vec![0],
             }
         };
-        Self { sink, queues, all: (0..2 * nodes * queues).map(batch).collect(), unsent: 0 }
+        Self {
+            sink,
+            queues,
+            hashers: vec![(0, None); 2 * nodes],
+            all: (0..2 * nodes * queues).map(batch).collect(),
+            unsent: 0,
+        }
     }
 
     #[inline(always)]
@@ -47,12 +58,17 @@ impl Batches {
         (node, side): (usize, Side),
         header: &[u8; HEADER_LEN],
         hash: u64,
-        len: u16,
+        packet: &Packet,
         write: impl FnOnce(&mut [u8]),
     ) {
-        let batch = &mut self.all[(2 * node + side as usize) * self.queues + pick(hash >> 32, self.queues)];
+        let link = 2 * node + side as usize;
+        let queue = match &self.hashers[link].1 {
+            Some(hasher) => hasher.queue_for(rss::ends_of(packet), self.queues),
+            None => pick(hash >> 32, self.queues),
+        };
+        let batch = &mut self.all[link * self.queues + queue];
         let start = batch.bounds[batch.bounds.len() - 1];
-        let end = start + HEADER_LEN + usize::from(len);
+        let end = start + HEADER_LEN + usize::from(packet.wire_len());
         let (head, packet) = batch.bytes[start..end].split_at_mut(HEADER_LEN);
         head.copy_from_slice(header);
         write(packet);
@@ -63,6 +79,9 @@ impl Batches {
     }
 
     pub fn flush(&mut self) {
+        for (link, hasher) in self.hashers.iter_mut().enumerate() {
+            self.sink.card(ends_of(link)).inspect(|card| card.refresh(hasher));
+        }
         for batch in self.all.iter_mut().filter(|batch| batch.bounds.len() > 1) {
             self.unsent += batch.send(&mut *self.sink);
         }

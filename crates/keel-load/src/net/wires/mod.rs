@@ -21,6 +21,7 @@ use self::trains::Trains;
 pub(super) use self::tunnels::sockets_for_each_lane;
 use super::Setup;
 use crate::cards::Card;
+use crate::frame::Packet;
 use crate::{Nanos, Side};
 
 /// What carries frames between the generator and the nodes.
@@ -66,6 +67,11 @@ pub(super) trait Inlet: Send {
 pub(super) trait Sink: Send {
     /// Returns how many the generator failed to send. Those that the node has no room for are the node's loss.
     fn send(&mut self, to: Queue, frames: &[&[u8]]) -> u64;
+
+    /// The card of a node on a side, if the lab has that and not the kernel.
+    fn card(&self, _of: (usize, Side)) -> Option<&Card> {
+        None
+    }
 }
 
 /// Where frames go.
@@ -84,19 +90,19 @@ pub(super) enum Outlet {
 }
 
 impl Outlet {
-    /// `write` fills in the IP packet, of `len` bytes.
+    /// `write` fills in the bytes of the `packet`.
     #[inline(always)]
     pub fn add(
         &mut self,
         (node, side): (usize, Side),
         header: &[u8; HEADER_LEN],
         hash: u64,
-        len: u16,
+        packet: &Packet,
         write: impl FnOnce(&mut [u8]),
     ) {
         match self {
-            Self::Trains(trains) => trains.add((node, side), header, hash, len, write),
-            Self::Batches(batches) => batches.add((node, side), header, hash, len, write),
+            Self::Trains(trains) => trains.add((node, side), header, hash, packet.wire_len(), write),
+            Self::Batches(batches) => batches.add((node, side), header, hash, packet, write),
         }
     }
 

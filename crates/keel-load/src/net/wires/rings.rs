@@ -34,6 +34,10 @@ impl Sink for Cards {
         self.0[to.node][to.side as usize].send(to.number, frames.iter().copied());
         0
     }
+
+    fn card(&self, (node, side): (usize, Side)) -> Option<&Card> {
+        Some(&self.0[node][side as usize])
+    }
 }
 
 struct Rings {

@@ -145,6 +145,7 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
             }),
             zone: config.node.zone.clone(),
             weight: config.node.weight,
+            has_lanes: config.plan.has_lanes(),
             worker_capacity: config
                 .node
                 .worker_capacity

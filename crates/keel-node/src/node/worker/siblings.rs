@@ -97,6 +97,7 @@ impl Siblings {
     pub fn pass(&mut self, worker: WorkerNumber, side: Side, packet: &mut PacketRef<'_>) -> bool {
         let worker = worker.among(self.ways.len());
         let Some(way) = &mut self.ways[worker].buffers else { return false };
+        self.tally.count(Counter::PacketsPassedBetweenWorkers);
         // To send it as a copy would let it overtake its flow.
         self.tally.add(Counter::DropWorkerBehind, usize::from(!way.push(side, packet)));
         true

@@ -189,7 +189,11 @@ impl Output for Sockets {
     fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
         let worker = self.workers.of(shard);
         match to == self.me {
-            true => self.siblings.send(worker, head, body),
+            true => {
+                self.tally
+                    .add(Counter::PacketsPassedBetweenWorkers, usize::from(channel == Channel::HandOff));
+                self.siblings.send(worker, head, body);
+            }
             false if channel == Channel::Verdict => self.verdicts.push(to, worker, head, body),
             false => self.link.send(to, worker, channel, head, body),
         }
