@@ -72,8 +72,11 @@ impl Skips {
     /// For a copy that was not there: how long before `now` the latest ended, and how long the recent ones were together.
     pub fn summary(&self, now: Duration) -> Option<(Duration, Duration)> {
         let ago = now.saturating_sub(self.skips.back()?.to);
-        let recent = self.skips.iter().filter(|it| it.to + TOLD_FOR > now);
-        (ago < TOLD_FOR).then(|| (ago, recent.map(|it| it.to - it.from).sum()))
+        // Only time that has surely passed makes one old.
+        let add_if_recent = |later: Duration, it: &Skip| {
+            if it.to + later + TOLD_FOR > now { later + (it.to - it.from) } else { later }
+        };
+        (ago < TOLD_FOR).then(|| (ago, self.skips.iter().rfold(Duration::ZERO, add_if_recent)))
     }
 
     /// Takes in the last owner's summary, as one stretch that ended at `to`.
@@ -92,5 +95,27 @@ impl Skips {
     /// How much of the time since `start` may not have passed.
     pub fn since(&self, start: Duration) -> Duration {
         self.skips.iter().rev().take_while(|it| it.to > start).map(|it| it.to - it.from.max(start)).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_stretch_does_not_hide_the_one_just_before_it_from_a_new_copy() {
+        let (mut owner, mut copy) = (Skips::default(), Skips::default());
+        let (leap, mut now) = (2 * TOLD_FOR, Duration::from_secs(1));
+        owner.note_setting(now);
+        let rests_from = now;
+        for _ in 0..3 {
+            for step in [leap, SHORTEST] {
+                now += step;
+                owner.note_turn(now);
+            }
+        }
+        let (ago, length) = owner.summary(now).unwrap();
+        copy.inherit(now - ago, length);
+        assert_eq!([&owner, &copy].map(|it| it.since(rests_from)), [3 * leap; 2]);
     }
 }
