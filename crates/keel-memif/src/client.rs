@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use keel_memory::{HEADROOM, prefetch_element, prefetch_to_write};
+use keel_memory::HEADROOM;
 use socket2::SockAddr;
 
 use crate::control::new_socket;
@@ -20,8 +20,6 @@ use keel_memory::Region;
 const RINGS_REGION: u16 = 0;
 const POOL_REGION: u16 = 1;
 const ETHERNET_HEADER: usize = 14;
-/// So much of a frame is prefetched. IPv6 and TCP's options reach into its second cache line.
-const HEADERS: usize = 128;
 
 /// What the client asks for.
 #[derive(Clone, Debug)]
@@ -243,22 +241,15 @@ impl Receiver {
 
     #[inline(always)]
     fn take(&mut self, count: usize, into: &mut Vec<Buffer>) {
-        let (queue, mut chains, is_verified) = (&mut self.queue, self.chains, self.is_verified);
+        let (queue, mut chains) = (&mut self.queue, self.chains);
+        let arrivals = queue.pool.arrivals(self.is_verified);
         queue.ring.prefetch(queue.first, count);
         for slots in queue.take_back(count) {
-            let (pool, descriptors) = (queue.pool, &queue.ring.descriptors()[slots.clone()]);
+            let descriptors = &queue.ring.descriptors()[slots.clone()];
             into.extend(descriptors.iter().zip(&queue.offsets[slots]).map(|(descriptor, &offset)| {
+                let len = descriptor.len.load(Relaxed) as usize;
                 // SAFETY: the queue had this buffer of the pool, and has just given it up.
-                let mut buffer = unsafe { Buffer::from_offset(pool, offset) };
-                prefetch_to_write(&buffer, 0);
-                if chains.is_whole_frame(descriptor) {
-                    _ = buffer.resize(0, descriptor.len.load(Relaxed) as isize);
-                }
-                prefetch_element(&buffer, buffer.len().clamp(1, HEADERS) - 1);
-                if is_verified {
-                    buffer.vouch_for_checksum();
-                }
-                buffer
+                unsafe { arrivals.take(offset, if chains.is_whole_frame(descriptor) { len } else { 0 }) }
             }));
         }
         self.chains = chains;
@@ -311,15 +302,20 @@ impl Sender {
         self.0.ring.prefetch(self.0.head, frames.len().min(self.0.room()));
         let count = self.reclaim(cache)?.min(frames.len());
         if count > 0 {
-            let (queue, mut frames) = (&mut self.0, frames.drain(..count));
+            let (queue, mut rest) = (&mut self.0, &frames[..count]);
+            let pool = queue.pool;
             for slots in queue.slots(queue.head, count) {
+                let these = rest.split_off(..slots.len()).expect("there is a slot for each");
                 let places = queue.ring.descriptors()[slots.clone()].iter().zip(&mut queue.offsets[slots]);
-                for ((descriptor, offset), frame) in places.zip(&mut frames) {
-                    assert!(frame.is_from(queue.pool), "a buffer of another pool was given to a memif queue");
-                    describe(descriptor, frame.frame_offset(), frame.len());
-                    *offset = frame.into_offset();
+                for ((descriptor, offset), frame) in places.zip(these) {
+                    assert!(frame.is_from(pool), "a buffer of another pool was given to a memif queue");
+                    let (frame_offset, len);
+                    (*offset, frame_offset, len) = (frame.offset(), frame.frame_offset(), frame.len());
+                    describe(descriptor, frame_offset, len);
                 }
             }
+            // The queue owns them from here on.
+            frames.drain(..count).for_each(std::mem::forget);
             queue.head = queue.head.wrapping_add(count as u16);
             queue.ring.set_head(queue.head);
             self.0.ring.wake_receiver();

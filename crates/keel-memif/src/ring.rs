@@ -132,8 +132,15 @@ impl Ring {
     /// Starts to take so many descriptors from the peer's cache, all at once.
     #[inline]
     pub fn prefetch(&self, from: u16, count: usize) {
-        for ahead in (0..count as u16).step_by(DESCRIPTORS_IN_LINE) {
-            prefetch_to_write(std::slice::from_ref(self.descriptor(from.wrapping_add(ahead))), 0);
+        let (descriptors, start) = (self.descriptors(), self.slot(from));
+        let slots = [
+            start..descriptors.len().min(start + count),
+            0..(start + count).saturating_sub(descriptors.len()),
+        ];
+        for slots in slots.into_iter().filter(|slots| !slots.is_empty()) {
+            for line in slots.start / DESCRIPTORS_IN_LINE..slots.end.div_ceil(DESCRIPTORS_IN_LINE) {
+                prefetch_to_write(descriptors, line * DESCRIPTORS_IN_LINE);
+            }
         }
     }
 

@@ -44,19 +44,16 @@ impl FreeSet {
         }
     }
 
-    /// Takes what there is of up to so many `runs`, the nearest after the number `from`, and shows `each` those numbers in order.
+    /// Takes what there is of up to so many `runs`, the nearest after the number `from`, and shows `each` those runs in order: the first number, and a bit for each that it had.
     /// A run that is not whole is left to become so, unless there is no other.
-    pub fn take(&self, from: usize, runs: usize, mut each: impl FnMut(u32)) {
+    pub fn take(&self, from: usize, runs: usize, mut each: impl FnMut(u32, u64)) {
         let mut left = runs;
         for least in [u64::MAX, 1] {
             let places = (from / RUN..self.0.len()).chain(0..from / RUN);
             for at in places.filter(|&at| self.0[at].load(Relaxed) >= least) {
-                let mut bits = self.0[at].swap(0, Acquire);
+                let bits = self.0[at].swap(0, Acquire);
                 left -= usize::from(bits != 0);
-                while bits != 0 {
-                    each((at * RUN) as u32 + bits.trailing_zeros());
-                    bits &= bits - 1;
-                }
+                each((at * RUN) as u32, bits);
                 if left == 0 {
                     break;
                 }
@@ -81,7 +78,9 @@ mod tests {
 
     fn take(set: &FreeSet, from: usize, runs: usize) -> Vec<u32> {
         let mut numbers = Vec::new();
-        set.take(from, runs, |number| numbers.push(number));
+        set.take(from, runs, |first, bits| {
+            numbers.extend((0..u64::BITS).filter(|at| bits >> at & 1 == 1).map(|at| first + at))
+        });
         numbers
     }
 

@@ -1,14 +1,14 @@
 //! Buffers for frames, in memory that a card or a memif server can reach. One pool can serve any number of interfaces and threads.
 
 use std::io;
-use std::mem::ManuallyDrop;
+use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::free_set::{FreeSet, RUN};
 use crate::pages::PAGE;
-use crate::prefetch::{CACHE_LINE, prefetch_address_to_write};
+use crate::prefetch::{CACHE_LINE, prefetch_address, prefetch_address_to_write};
 use crate::region::Region;
 
 /// The bytes before a fresh frame, into which it can grow.
@@ -121,8 +121,47 @@ impl Pool {
         &self.region
     }
 
-    fn number_at(&self, offset: u32) -> u32 {
-        ((u128::from(offset) * u128::from(self.per_stride)) >> u64::BITS) as u32
+    /// What turns the buffers that a driver has filled into frames.
+    #[inline(always)]
+    pub fn arrivals(&'static self, are_vouched_for: bool) -> Arrivals {
+        let place = Buffer::at(self, u32::from(are_vouched_for) * Buffer::VOUCHED).into_place();
+        Arrivals {
+            pool: self,
+            first_frame: self.region.start().wrapping_add(HEADROOM),
+            longest: self.frame_bytes(),
+            place,
+        }
+    }
+}
+
+#[inline(always)]
+fn number_at(offset: u32, per_stride: u64) -> u32 {
+    ((u128::from(offset) * u128::from(per_stride)) >> u64::BITS) as u32
+}
+
+/// What a loop over a ring needs of a pool. It stays in registers.
+#[derive(Clone, Copy)]
+pub struct Arrivals {
+    pool: &'static Pool,
+    first_frame: *const u8,
+    longest: usize,
+    /// That of the first buffer, with an empty frame.
+    place: u64,
+}
+
+impl Arrivals {
+    /// Takes a buffer with a frame of `len` bytes, or with an empty one if it cannot hold that. Prefetches the frame's first two lines,
+    /// since IPv6 and TCP's options reach into the second.
+    ///
+    /// # Safety
+    /// As for [`Buffer::from_offset`].
+    #[inline(always)]
+    pub unsafe fn take(self, offset: u32, len: usize) -> Buffer {
+        let (frame, len) =
+            (self.first_frame.wrapping_add(offset as usize), if len <= self.longest { len } else { 0 });
+        prefetch_address_to_write(frame);
+        prefetch_address(frame.wrapping_add(len.min(2 * CACHE_LINE)).wrapping_sub(1));
+        Buffer { pool: self.pool, place: self.place | u64::from(offset) | (len as u64) << 48 }
     }
 }
 
@@ -191,27 +230,41 @@ impl Cache {
         }
     }
 
-    /// The same for whichever of these there are, all of which it takes. It has no branch on which those are.
+    /// The same for whichever of these there are, all of which it takes. Usually nearly all have been taken, or else they have at random.
     #[inline]
     pub fn free_all(&mut self, buffers: &mut Vec<Option<Buffer>>) {
-        for some in buffers.chunks_mut(BATCH) {
-            let (mut offsets, mut count) = ([0; BATCH], 0);
-            for place in some {
-                let (pool, offset) = place
-                    .as_ref()
-                    .map_or((std::ptr::null(), 0), |it| (std::ptr::from_ref(it.pool), it.offset()));
-                if !(pool.is_null() | std::ptr::eq(pool, self.pool)) {
+        const AT_ONCE: usize = 8;
+        let len = buffers.len();
+        // SAFETY: it grows no longer, and its elements stay where they are, for this function to forget or drop.
+        let places = unsafe {
+            buffers.set_len(0);
+            std::slice::from_raw_parts_mut(buffers.as_mut_ptr(), len)
+        };
+        for batch in places.chunks_mut(BATCH) {
+            let (mut offsets, mut count, ours) =
+                ([MaybeUninit::uninit(); BATCH], 0, std::ptr::from_ref(self.pool));
+            let pool_of = |place: &Option<Buffer>| {
+                place.as_ref().map_or(std::ptr::null(), |it| std::ptr::from_ref(it.pool))
+            };
+            let mut gather = |place: &mut Option<Buffer>| {
+                let pool = pool_of(place);
+                offsets[count % BATCH].write(place.as_ref().map_or(0, Buffer::offset));
+                count += usize::from(pool == ours);
+                if !pool.is_null() & (pool != ours) {
                     std::hint::cold_path();
-                    continue;
+                    *place = None;
                 }
-                std::mem::forget(place.take());
-                offsets[count % BATCH] = offset;
-                count += usize::from(!pool.is_null());
+            };
+            let (whole, rest) = batch.as_chunks_mut::<AT_ONCE>();
+            for some in whole {
+                if some.iter().fold(0, |any, place| any | pool_of(place).addr()) != 0 {
+                    some.iter_mut().for_each(&mut gather);
+                }
             }
-            // SAFETY: these were buffers of its pool, and have been forgotten.
-            unsafe { self.free_offsets(&offsets[..count]) };
+            rest.iter_mut().for_each(gather);
+            // SAFETY: so many have been written. They are buffers of its pool, which the list has forgotten.
+            unsafe { self.free_offsets(offsets[..count].assume_init_ref()) };
         }
-        buffers.clear();
     }
 
     /// Gives buffers to a driver that keeps its own account of them, and writes [where they are](Buffer::into_offset) to the
@@ -255,14 +308,24 @@ impl Cache {
     #[cold]
     fn restock(&mut self) {
         let Self { pool, free, home } = self;
-        pool.free.take(*home, BATCH / RUN, |number| free.push(number * pool.stride as u32));
+        let stride = pool.stride as u32;
+        pool.free.take(*home, BATCH / RUN, |first, mut bits| match bits {
+            u64::MAX => free.extend((first..first + RUN as u32).map(|number| number * stride)),
+            _ => free.extend((0..bits.count_ones()).map(|_| {
+                let number = first + bits.trailing_zeros();
+                bits &= bits - 1;
+                number * stride
+            })),
+        });
         free.reverse();
     }
 
     /// Returns those that have been free for longest.
     #[cold]
     fn give_back(&mut self, count: usize) {
-        self.pool.free.extend(self.free.drain(..count).map(|offset| self.pool.number_at(offset)));
+        let per_stride = self.pool.per_stride;
+        self.pool.free.extend(self.free[..count].iter().map(|&offset| number_at(offset, per_stride)));
+        self.free.drain(..count);
     }
 }
 
@@ -294,9 +357,14 @@ impl Buffer {
         Self { pool, place: u64::from(offset) | (HEADROOM as u64) << 32 }
     }
 
+    #[inline(always)]
+    fn into_place(self) -> u64 {
+        ManuallyDrop::new(self).place
+    }
+
     /// Of the buffer in the region.
     #[inline(always)]
-    fn offset(&self) -> u32 {
+    pub fn offset(&self) -> u32 {
         self.place as u32 & !Self::VOUCHED
     }
 
@@ -373,6 +441,7 @@ impl Buffer {
             return Ok(());
         }
         if self.tailroom() < N {
+            std::hint::cold_path();
             return self.append(&[0; N][self.len()..]);
         }
         // SAFETY: there is that much room after the frame. A fixed number of zeros needs no call.
@@ -384,22 +453,38 @@ impl Buffer {
     /// Writes what [`prepend`](Self::prepend) and then [`pad_to`](Self::pad_to) would, but leaves the frame as it is.
     #[inline(always)]
     pub fn surround<const N: usize, const LEAST: usize>(&mut self, front: &[u8; N]) -> Result<(), NoRoom> {
-        let mut grown = ManuallyDrop::new(Self { pool: self.pool, place: self.place });
-        grown.prepend(front)?;
-        grown.pad_to::<LEAST>()
+        let (frame, len) = (self.frame_start(), self.len());
+        if self.start() < N {
+            std::hint::cold_path();
+            return Err(NoRoom);
+        }
+        // SAFETY: there is that much room before the frame.
+        unsafe { frame.sub(N).cast::<[u8; N]>().write(*front) };
+        if len < LEAST - N {
+            let mut grown = ManuallyDrop::new(Self { pool: self.pool, place: self.place });
+            grown.set_frame(self.start() - N, N + len);
+            return grown.pad_to::<LEAST>();
+        }
+        Ok(())
     }
 
-    /// Takes in what [`surround`](Self::surround) has written. It does not touch the frame.
+    /// Takes in what [`surround`](Self::surround) has written round each of some frames of a `pool`, and returns how many bytes they
+    /// had. It does not touch them.
     ///
     /// # Panics
-    /// If there is no room for that.
+    /// If one has no room for that.
     #[inline(always)]
-    pub fn take_in<const N: usize, const LEAST: usize>(&mut self) {
-        let (start, len) = (self.start().checked_sub(N), (self.len() + N).max(LEAST));
-        self.set_frame(
-            start.filter(|start| start + len <= self.pool.size).expect("it has been surrounded"),
-            len,
-        );
+    pub fn take_in<const N: usize, const LEAST: usize>(frames: &mut [Self], pool: &Pool) -> usize {
+        let (latest_start, mut bytes) = (pool.size.checked_sub(LEAST), 0);
+        let latest_start = latest_start.expect("they have been surrounded");
+        for frame in frames {
+            let (start, len) = (frame.start().wrapping_sub(N), frame.len());
+            assert!(frame.is_from(pool) && start <= latest_start, "it has been surrounded");
+            frame.place =
+                ((frame.place << 16 >> 16) - ((N as u64) << 32)) | ((len + N).max(LEAST) as u64) << 48;
+            bytes += len;
+        }
+        bytes
     }
 
     /// Copies bytes to the end of the frame.
@@ -470,7 +555,7 @@ impl AsMut<[u8]> for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        self.pool.free.insert(self.pool.number_at(self.offset()));
+        self.pool.free.insert(number_at(self.offset(), self.pool.per_stride));
     }
 }
 

@@ -34,10 +34,15 @@ fn choose<Bits: Copy + Eq + BitAnd<Output = Bits>>(
     flow: u32,
 ) -> Option<(u32, &Way)> {
     let Route { routers, .. } = routes.iter().find(|route| destination & route.mask == route.network)?;
-    match &routers[..] {
+    Some((flow, choose_among(routers, flow)))
+}
+
+#[inline(always)]
+fn choose_among(routers: &[Way], flow: u32) -> &Way {
+    match routers {
         // Where the frame goes then depends on nothing that has yet to be read from it.
-        [only] => Some((flow, only)),
-        _ => Some((flow, &routers[(flow.wrapping_mul(0x85eb_ca6b) as usize * routers.len()) >> 32])),
+        [only] => only,
+        _ => &routers[(flow.wrapping_mul(0x85eb_ca6b) as usize * routers.len()) >> 32],
     }
 }
 
@@ -185,12 +190,26 @@ impl Egress {
         let (routes, interface) = (self.routes.of(side), self.interfaces[side as usize]);
         let Outlet::Rings(rings) = &self.outlet else { return None };
         let is_done = !self.has_labels(side)
-            && rings.address(
-                interface,
-                packets,
-                #[inline(always)]
-                |packet| routes.header_for(packet),
-            );
+            && match routes.ipv4 {
+                // With one route, as there usually is, it stays in registers.
+                &[Route { mask, network, ref routers }] => rings.address(
+                    interface,
+                    packets,
+                    #[inline(always)]
+                    |packet| match ipv4::addresses(packet) {
+                        Ok((source, destination)) if destination.to_bits() & mask == network => {
+                            choose_among(routers, source.to_bits() ^ destination.to_bits()).1.last_chunk()
+                        }
+                        _ => routes.header_for(packet),
+                    },
+                ),
+                _ => rings.address(
+                    interface,
+                    packets,
+                    #[inline(always)]
+                    |packet| routes.header_for(packet),
+                ),
+            };
         is_done.then_some(self.addressing)
     }
 

@@ -13,7 +13,7 @@ use keel_state::{Side, Tally, Time};
 
 use super::frames::{FRAMING, NextHop, framing, mac_for};
 use crate::Counter;
-use crate::known_headers::KnownHeaders;
+use crate::known_headers::{Group, KnownHeaders};
 use crate::senders::Senders;
 use crate::settings::{RealmNumbers, Wire};
 
@@ -198,54 +198,60 @@ impl Ingress {
     ) -> Vec<(Side, PacketRef<'a>)> {
         let mut packets = Vec::with_capacity(256);
         for (interface, frames) in bursts {
-            match self.senders.is_empty() {
-                true => self.unwrap_frames::<false>(interface, frames, &mut packets, &mut link),
-                false => self.unwrap_frames::<true>(interface, frames, &mut packets, &mut link),
+            let (first, mut others) = (packets.len(), Vec::new());
+            let usual =
+                self.headers.get(interface).and_then(KnownHeaders::first).filter(|_| self.senders.is_empty());
+            match usual {
+                Some(usual) => unwrap_usual(usual, &self.networks, frames, &mut packets, &mut others),
+                None => {
+                    packets.extend(frames.into_iter().map(|frame| (Side::Inside, frame.into())));
+                    others.extend(0..packets.len() - first);
+                }
+            }
+            if !others.is_empty() {
+                self.unwrap_others(interface, &mut packets, first, &others, &mut link);
             }
         }
         self.tally.add(Counter::PacketsIn, packets.len());
         packets
     }
 
+    /// Unwraps or takes out some of the `packets` that are still frames. They are at these `places` after the `first`.
     #[inline(never)]
-    fn unwrap_frames<'a, const NOTED: bool>(
+    fn unwrap_others(
         &mut self,
         interface: usize,
-        frames: impl IntoIterator<Item = impl Into<PacketRef<'a>>>,
-        packets: &mut Vec<(Side, PacketRef<'a>)>,
+        packets: &mut Vec<(Side, PacketRef<'_>)>,
+        first: usize,
+        places: &[usize],
         link: &mut impl FnMut(LinkFrame),
     ) {
-        for frame in frames {
-            let mut frame = frame.into();
-            let Some((side, len)) = self.packet_in_frame(interface, &frame) else {
-                self.unwrap_other(interface, frame, packets, link);
-                continue;
-            };
-            if NOTED {
-                self.senders.note(side, &frame);
+        let start = first + places[0];
+        let (mut places, mut kept) = (places.iter().map(|at| first + at).peekable(), start);
+        for at in start..packets.len() {
+            if places.next_if_eq(&at).is_some() {
+                let (side, frame) = &mut packets[at];
+                let untagged = self.packet_in_frame(interface, frame);
+                let untagged =
+                    untagged.map(|(side, len)| (side, ethernet::HEADER_LEN..ethernet::HEADER_LEN + len));
+                let Some((from, part)) =
+                    untagged.or_else(|| Some((Side::Inside, self.tagged_for_realm(interface, frame)?)))
+                else {
+                    self.take_other_frame(interface, frame, link);
+                    continue;
+                };
+                if !self.senders.is_empty() {
+                    self.senders.note(from, frame);
+                }
+                *side = from;
+                frame.narrow(part);
             }
-            frame.narrow(ethernet::HEADER_LEN..ethernet::HEADER_LEN + len);
-            packets.push((side, frame));
+            if kept < at {
+                packets.swap(kept, at);
+            }
+            kept += 1;
         }
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn unwrap_other<'a>(
-        &mut self,
-        interface: usize,
-        mut frame: PacketRef<'a>,
-        packets: &mut Vec<(Side, PacketRef<'a>)>,
-        link: &mut impl FnMut(LinkFrame),
-    ) {
-        let Some(part) = self.tagged_for_realm(interface, &frame) else {
-            return self.take_other_frame(interface, &frame, link);
-        };
-        if !self.senders.is_empty() {
-            self.senders.note(Side::Inside, &frame);
-        }
-        frame.narrow(part);
-        packets.push((Side::Inside, frame));
+        packets.truncate(kept);
     }
 
     /// What it has counted.
@@ -286,10 +292,7 @@ impl Ingress {
     fn packet_in_frame(&self, interface: usize, frame: &[u8]) -> Option<(Side, usize)> {
         let (header, payload) = frame.split_first_chunk()?;
         let &(side, is_ipv6) = self.headers.get(interface)?.find(header)?;
-        let network = &self.networks[side as usize];
-        let (_, packet) =
-            if is_ipv6 { network.ipv6_in_transit(payload) } else { network.in_transit(payload) }?;
-        Some((side, packet.len()))
+        self.networks[side as usize].len_in_transit(is_ipv6, payload).map(|len| (side, len))
     }
 
     /// Where a realm's packet ends, if these `bytes` have one to forward. Their frame and their [`label`] begin at these places.
@@ -364,6 +367,33 @@ impl Ingress {
     }
 }
 
+/// Adds frames to the `packets`. Those that have one of the `usual` headers and a packet to forward are unwrapped, and the places
+/// of the `others` among them are listed.
+#[inline(never)]
+fn unwrap_usual<'a>(
+    usual: Group<(Side, bool)>,
+    networks: &[Network; 2],
+    frames: impl IntoIterator<Item = impl Into<PacketRef<'a>>>,
+    packets: &mut Vec<(Side, PacketRef<'a>)>,
+    others: &mut Vec<usize>,
+) {
+    let packet_in = |frame: &[u8]| {
+        let (header, payload) = frame.split_first_chunk()?;
+        let &(side, is_ipv6) = usual.find(header)?;
+        networks[side as usize].len_in_transit(is_ipv6, payload).map(|len| (side, len))
+    };
+    packets.extend(frames.into_iter().enumerate().map(|(at, frame)| {
+        let mut frame = frame.into();
+        let Some((side, len)) = packet_in(&frame) else {
+            std::hint::cold_path();
+            others.push(at);
+            return (Side::Inside, frame);
+        };
+        frame.narrow(ethernet::HEADER_LEN..ethernet::HEADER_LEN + len);
+        (side, frame)
+    }));
+}
+
 /// Whom an IPv6 frame is for. One to a multicast group may ask for somebody.
 fn ipv6_target(frame: &Frame<'_>) -> Option<Ipv6Addr> {
     let (_, to) = ipv6::addresses(frame.payload).filter(|_| frame.ether_type == ethernet::IPV6)?;
@@ -395,6 +425,13 @@ impl Network {
     #[inline(always)]
     fn ipv6_in_transit<'a>(&self, payload: &'a [u8]) -> Option<(Side, &'a [u8])> {
         (self.ipv6_address? != ipv6::addresses(payload)?.1).then(|| (self.side, ipv6::trim(payload)))
+    }
+
+    /// The length of either.
+    #[inline(always)]
+    fn len_in_transit(&self, is_ipv6: bool, payload: &[u8]) -> Option<usize> {
+        let (_, packet) = if is_ipv6 { self.ipv6_in_transit(payload) } else { self.in_transit(payload) }?;
+        Some(packet.len())
     }
 
     /// Gives any other frame to `link`, if it is ARP, neighbour discovery, BFD or BGP.

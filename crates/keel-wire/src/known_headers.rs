@@ -10,7 +10,9 @@ const AT_ONCE: usize = 4;
 /// Headers, each with a meaning of type `T`.
 pub(crate) struct KnownHeaders<T>(Vec<Group<T>>);
 
-struct Group<T> {
+/// As many as are compared at once.
+#[derive(Clone, Copy)]
+pub(crate) struct Group<T> {
     /// The two [`ends`] of each. If there are too few, the last is repeated.
     ends: [i64x4; 2],
     meanings: [T; AT_ONCE],
@@ -35,16 +37,24 @@ impl<T: Copy> KnownHeaders<T> {
         Self(headers.chunks(AT_ONCE).map(group).collect())
     }
 
+    /// The first few, which are usually all.
+    #[inline(always)]
+    pub fn first(&self) -> Option<Group<T>> {
+        self.0.first().copied()
+    }
+
+    #[inline(always)]
+    pub fn find(&self, header: &[u8; HEADER_LEN]) -> Option<&T> {
+        self.0.iter().find_map(|group| group.find(header))
+    }
+}
+
+impl<T> Group<T> {
     #[inline(always)]
     pub fn find(&self, header: &[u8; HEADER_LEN]) -> Option<&T> {
         let [first, last] = ends(header).map(i64x4::splat);
-        for Group { ends, meanings } in &self.0 {
-            let equal = (ends[0].simd_eq(first) & ends[1].simd_eq(last)).to_bitmask();
-            if equal != 0 {
-                return Some(&meanings[equal.trailing_zeros() as usize % AT_ONCE]);
-            }
-        }
-        None
+        let equal = (self.ends[0].simd_eq(first) & self.ends[1].simd_eq(last)).to_bitmask();
+        (equal != 0).then(|| &self.meanings[equal.trailing_zeros() as usize % AT_ONCE])
     }
 }
 

@@ -172,13 +172,10 @@ impl Senders {
         stale_at: Time,
         add: impl FnOnce(&mut Vec<Buffer>),
     ) -> usize {
-        let (burst, mut bytes) = (&mut self.rings[interface].burst, 0);
+        let Ring { burst, cache, .. } = &mut self.rings[interface];
         let first = burst.len();
         add(burst);
-        for packet in &mut burst[first..] {
-            bytes += packet.len();
-            packet.take_in::<HEADER_LEN, SHORTEST_FRAME>();
-        }
+        let bytes = Buffer::take_in::<HEADER_LEN, SHORTEST_FRAME>(&mut burst[first..], cache.pool());
         self.note_queued(interface, stale_at);
         bytes
     }
