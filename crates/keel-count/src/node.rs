@@ -1,5 +1,7 @@
 //! A node's own worker with no other thread, and the cables between such nodes.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use keel::config::Config;
 use keel::node::{LoneWorker, Wide};
@@ -10,8 +12,12 @@ use keel_state::{Entry, Member, NodeId, ShardId, Slot};
 use zerocopy::IntoBytes;
 
 use crate::cluster::Wire;
+use crate::kernel::kernel;
 use crate::rings::{Cards, Frame};
 use crate::router::{OnWire, ROUTER_MAC};
+
+/// Longer than a node waits for an answer to ARP.
+const ASKED_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Node {
     pub config: Config,
@@ -123,10 +129,13 @@ pub fn introduce(nodes: &mut [Node], pairs: impl IntoIterator<Item = [usize; 2]>
         one.meet(other);
         other.meet(one);
     }
-    // The questions, the answers, and the reading of those.
-    for at in (0..3).flat_map(|_| 0..nodes.len()).collect::<Vec<_>>() {
-        either!(&mut nodes[at].worker, it => it.resolve_peers());
-        carry_from(nodes, at, &mut Vec::new());
+    // The questions, the answers, and the reading of those. A node takes only so much ARP at a time, so a large cluster has to ask again.
+    for asking in 0..nodes.len().div_ceil(8) {
+        kernel().now += ASKED_EVERY * asking.min(1) as u32;
+        for at in (0..3).flat_map(|_| 0..nodes.len()).collect::<Vec<_>>() {
+            either!(&mut nodes[at].worker, it => it.resolve_peers());
+            carry_from(nodes, at, &mut Vec::new());
+        }
     }
 }
 

@@ -12,7 +12,33 @@ pub fn append<'a>(buffer: &'a mut Vec<u8>, head: &[u8], body: &[u8]) -> &'a mut 
     unsafe { append_in_room(buffer, head, body) }
 }
 
-/// The same, after as many zeros as bring the buffer's length up to `start`.
+/// Appends a packet's headers between a head and a tail. It has no branch on lengths from 16 to 64, which come mixed at random.
+#[inline(always)]
+pub fn append_between<const HEAD: usize, const TAIL: usize>(
+    buffer: &mut Vec<u8>,
+    (head, body, tail): ([u8; HEAD], &[u8], [u8; TAIL]),
+) {
+    const STEP: usize = 16;
+    let len = HEAD + body.len() + TAIL;
+    buffer.reserve(len);
+    // SAFETY: there is room for the three parts, and all of it is written. Each step lies within the body, and together they cover it.
+    unsafe {
+        let (room, end) = (buffer.as_mut_ptr().add(buffer.len()), buffer.len() + len);
+        room.cast::<[u8; HEAD]>().write(head);
+        room.add(HEAD + body.len()).cast::<[u8; TAIL]>().write(tail);
+        if let last @ ..=48 = body.len().wrapping_sub(STEP) {
+            for at in [0, last.min(STEP), last.min(2 * STEP), last] {
+                room.add(HEAD + at).copy_from_nonoverlapping(body.as_ptr().add(at), STEP);
+            }
+        } else {
+            std::hint::cold_path();
+            room.add(HEAD).copy_from_nonoverlapping(body.as_ptr(), body.len());
+        }
+        buffer.set_len(end);
+    }
+}
+
+/// The same as [`append`], after as many zeros as bring the buffer's length up to `start`.
 #[inline(always)]
 pub fn append_at(buffer: &mut Vec<u8>, start: usize, head: &[u8], body: &[u8]) {
     const ZEROS: usize = 32;
@@ -112,7 +138,8 @@ mod tests {
         for len in 0..bytes.len() {
             let both = [&bytes[..len % 5], &bytes[200 - len..]];
             assert_eq!(append(&mut buffer, both[0], both[1]), both.concat());
-            expected.extend(both.concat());
+            append_between(&mut buffer, ([7; 2], both[1], [8; 3]));
+            expected.extend([both[0], both[1], &[7; 2], both[1], &[8; 3]].concat());
         }
         assert_eq!(buffer, expected);
     }

@@ -20,11 +20,11 @@ use std::ptr::NonNull;
 
 use zerocopy::FromZeros;
 
-pub use self::append::{append, append_at, append_with, overwrite, shorten};
+pub use self::append::{append, append_at, append_between, append_with, overwrite, shorten};
 pub use self::chunk::{CHUNK_BYTES, Chunk};
 pub use self::packet_ref::PacketRef;
 use self::pages::PAGE;
-pub use self::pool::{Buffer, Cache, HEADROOM, NoRoom, Pool};
+pub use self::pool::{Arrivals, Buffer, Cache, HEADROOM, NoRoom, Pool};
 pub use self::prefetch::{
     prefetch, prefetch_all, prefetch_all_to_write, prefetch_element, prefetch_elements, prefetch_to_write,
 };

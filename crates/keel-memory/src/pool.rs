@@ -160,7 +160,7 @@ impl Arrivals {
         let (frame, len) =
             (self.first_frame.wrapping_add(offset as usize), if len <= self.longest { len } else { 0 });
         prefetch_address_to_write(frame);
-        prefetch_address(frame.wrapping_add(len.min(2 * CACHE_LINE)).wrapping_sub(1));
+        prefetch_address(frame.wrapping_add(if len > CACHE_LINE { CACHE_LINE } else { 0 }));
         Buffer { pool: self.pool, place: self.place | u64::from(offset) | (len as u64) << 48 }
     }
 }

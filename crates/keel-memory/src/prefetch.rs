@@ -59,7 +59,7 @@ fn lines_of(bytes: &[u8]) -> impl Iterator<Item = usize> {
 }
 
 #[inline(always)]
-fn prefetch_address<T>(address: *const T) {
+pub(crate) fn prefetch_address<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch changes nothing that a program can see, and every x86-64 processor has it.
     unsafe {

@@ -61,11 +61,17 @@ impl Ordinary {
     #[inline(always)]
     fn of_transport(protocol: u8, transport: &[u8]) -> Option<Self> {
         let (udp, _) = udp::Header::ref_from_prefix(transport).ok()?;
-        let is_datagram = (protocol == Protocol::Udp as u8) & udp.fits_in(transport.len());
-        let otherwise = select_unpredictable(is_datagram, Some(Self::Datagram), None);
-        let Ok((tcp, _)) = tcp::Header::ref_from_prefix(transport) else { return otherwise };
-        let is_segment = (protocol == Protocol::Tcp as u8) & tcp.fits_in(transport.len());
-        select_unpredictable(is_segment, tcp.ordinary_kind(), otherwise)
+        let datagram = (protocol == Protocol::Udp as u8).then_some(Self::Datagram);
+        let Ok((tcp, _)) = tcp::Header::ref_from_prefix(transport) else {
+            return datagram.filter(|_| udp.fits_in(transport.len()));
+        };
+        let is_segment = protocol == Protocol::Tcp as u8;
+        let stated = select_unpredictable(is_segment, tcp.len(), udp.len.get().into());
+        let least = select_unpredictable(is_segment, size_of::<tcp::Header>(), size_of::<udp::Header>());
+        if stated < least || stated > transport.len() {
+            return None;
+        }
+        select_unpredictable(is_segment, tcp.ordinary_kind(), datagram)
     }
 
     /// The same for a packet that has been cut off after [its headers](Self::headers_len). Only what they show is checked.
@@ -96,11 +102,10 @@ impl Ordinary {
     #[inline]
     pub fn headers_len<E: Endpoint>(self, packet: &[u8]) -> usize {
         let ip_len = if E::reads_as_ipv6(packet) { ipv6::HEADER_LEN } else { size_of::<ipv4::Header>() };
-        ip_len
-            + match self {
-                Self::Datagram => size_of::<udp::Header>(),
-                _ => view::<tcp::Header>(&packet[ip_len..]).0.len(),
-            }
+        // TCP and UDP come mixed at random.
+        let of_segment =
+            tcp::Header::ref_from_prefix(&packet[ip_len..]).map_or(0, |(header, _)| header.len());
+        ip_len + select_unpredictable(self == Self::Datagram, size_of::<udp::Header>(), of_segment)
     }
 
     /// The addresses and ports of a packet, if it is one of these. Nothing is checked but that it is long enough.

@@ -466,6 +466,10 @@ impl<L: Layout> BurstFunction for Spy<L> {
         self.middlebox.ordinary_kind(&class.parsed)
     }
 
+    fn tie(&self, class: &Classified<Self::Parsed, L::Key>) -> u32 {
+        self.middlebox.tie(&class.parsed)
+    }
+
     fn process_plain(
         &self,
         found: Plain<'_, Flow<L>>,

@@ -33,8 +33,8 @@ pub(crate) struct Sample {
 
 impl Sample {
     #[inline(always)]
-    pub fn add(&mut self, packet: &[u8]) {
-        (self.packets, self.bytes) = (self.packets + 1, self.bytes + packet.len());
+    pub fn add(&mut self, packets: usize, bytes: usize) {
+        (self.packets, self.bytes) = (self.packets + packets, self.bytes + bytes);
     }
 
     /// If it is complete, judges it and begins the next.

@@ -1,10 +1,9 @@
-//! A [parked](crate::parking) packet: its bytes, and the ticket that its headers carry to the owner.
+//! The ticket that a [parked](crate::parking) packet's headers carry to the owner.
 
-use keel_memory::{Buffer, PacketRef};
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{Member, NodeId, Splice, splice};
+use crate::{Member, NodeId, Splice};
 
 /// The most of a packet that may be its headers. A verdict gives their length in one byte, after they may have grown.
 pub(crate) const LONGEST_HEADERS: usize = u8::MAX as usize - Splice::LONGEST;
@@ -13,12 +12,26 @@ pub(crate) const LONGEST_HEADERS: usize = u8::MAX as usize - Splice::LONGEST;
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Ticket {
-    pub node: U16,
-    pub incarnation: U64,
-    pub number: U64,
+    node: U16,
+    incarnation: U64,
+    number: U64,
 }
 
 impl Ticket {
+    #[inline(always)]
+    pub fn new(parked_at: Member, number: u64) -> Self {
+        Self {
+            node: parked_at.node.0.into(),
+            incarnation: parked_at.incarnation.into(),
+            number: number.into(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn into_bytes(self) -> [u8; size_of::<Self>()] {
+        zerocopy::transmute!(self)
+    }
+
     /// Parts handed-off headers from the ticket that follows them.
     #[inline]
     pub fn split_off(bytes: &[u8]) -> Option<(&[u8], Self)> {
@@ -33,58 +46,5 @@ impl Ticket {
     #[inline(always)]
     pub fn number(&self) -> u64 {
         self.number.get()
-    }
-}
-
-/// Where a parked packet's bytes are.
-pub(crate) enum Stored {
-    /// In the buffer that it arrived in, until the wire takes that back.
-    InBuffer(Option<Buffer>),
-    Copied(Vec<u8>),
-}
-
-impl Stored {
-    #[inline(always)]
-    pub fn bytes(&self) -> &[u8] {
-        match self {
-            Self::InBuffer(buffer) => buffer.as_deref().unwrap_or_default(),
-            Self::Copied(copy) => copy,
-        }
-    }
-
-    #[inline(always)]
-    pub fn bytes_mut(&mut self) -> &mut [u8] {
-        match self {
-            Self::InBuffer(buffer) => buffer.as_deref_mut().unwrap_or_default(),
-            Self::Copied(copy) => copy,
-        }
-    }
-
-    /// Puts `front` in place of its first `replaced` bytes.
-    #[inline(never)]
-    pub fn replace_front(&mut self, replaced: usize, front: &[u8]) {
-        match self {
-            Self::InBuffer(buffer) => {
-                buffer.iter_mut().for_each(|it| splice::replace_in_buffer(it, replaced, front))
-            }
-            Self::Copied(copy) => splice::replace_in_copy(copy, 0, replaced, front),
-        }
-    }
-
-    #[inline(always)]
-    pub fn lend(&mut self) -> PacketRef<'_> {
-        match self {
-            Self::InBuffer(buffer) => buffer.into(),
-            Self::Copied(copy) => PacketRef::from(&copy[..]),
-        }
-    }
-
-    /// What it takes of its shard's room: bytes, and buffers.
-    #[inline(always)]
-    pub fn size(&self) -> (usize, usize) {
-        match self {
-            Self::InBuffer(_) => (self.bytes().len(), 1),
-            Self::Copied(copy) => (copy.capacity(), 0),
-        }
     }
 }

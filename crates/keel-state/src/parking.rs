@@ -1,37 +1,26 @@
 //! A large packet stays at the node where it arrived, and only its headers go to the owner.
 //!
 //! The packet is *parked*, and its headers carry a ticket. Once their state is on two nodes, the owner's gate answers with a
-//! [`Verdict`], and the packet leaves from here. That is one hop more, and spares the payload the cipher and two trips through the kernel.
+//! [verdict](crate::owner::Verdict), and the packet leaves from here. That is one hop more, and spares the payload the cipher and two trips through the kernel.
 //! A packet that the owner drops gets no answer.
 
-use std::collections::VecDeque;
+mod lot;
+mod verdicts;
+
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::time::Duration;
 
-use arrayvec::ArrayVec;
-use keel_memory::{PacketRef, prefetch_to_write};
-use keel_stages::Stage;
+use keel_memory::PacketRef;
 
-use crate::decode::Malformed;
-use crate::engine::way_out::WayOut;
+use self::lot::{Parked, Stored, Stragglers, Window};
+use crate::bits::places;
+use crate::message::{Arrival, Term};
 use crate::mix::{Mix, Sample};
-use crate::owner::{Approved, Verdict};
-use crate::parked::{Stored, Ticket};
-use crate::{BurstFunction, Event, Member, Output, Settings, ShardId, Tally, Time};
+use crate::owner::Approved;
+use crate::parked::Ticket;
+use crate::{Epoch, Member, Output, Settings, ShardId, Time};
 
-/// Verdicts on headers that went the same way come in order, unless the network reorders them. So a packet is given up once one that
-/// was parked this much later has been answered. Otherwise a flood that the owner drops would take all the room for a whole hold.
-const REORDERING: Duration = Duration::from_millis(20);
 /// Flows share this many counts of parked packets, by their hash.
 const FLOW_BITS: u32 = 14;
-/// The most buffers that are kept for use again.
-const SPARE_BUFFERS: usize = 4096;
-/// The headers for so many verdicts are prefetched together.
-const PREFETCHED: usize = 128;
-/// An owner takes a burst's packets a kind at a time. So a packet may still be answered in turn after one that is this many places behind it.
-const SHUFFLED: usize = 256;
-/// A queue may keep room for so many packets, however few it has.
-const USUAL_ROOM: usize = 2 * SHUFFLED;
 /// The top byte of a ticket's number is the worker that parked the packet.
 const WORKER_SHIFT: u32 = 56;
 /// Sizes from which packets are parked. With all but the first, those of each flow are counted.
@@ -47,96 +36,51 @@ pub(crate) struct Parkable<'p, 'a> {
     pub flow: Option<u32>,
 }
 
-struct Parked {
-    packet: Stored,
-    since: Time,
-    headers_len: u8,
-    flow: Option<u16>,
+/// What parking a packet needs to know of its shard.
+#[repr(align(64))]
+struct Account {
+    /// Where its packets' headers go, if they may be parked, and in which epoch.
+    way: Option<(Member, Epoch)>,
+    /// What its packets [take](Stored::size).
+    bytes: usize,
+    buffers: usize,
+    /// When the packet that was last answered would have gone stale.
+    answered: Time,
+    /// The first number that was given out after its route last [changed](Parking::reroute).
+    routed_from: u64,
 }
 
-/// Packets whose verdicts would come out of turn, by their numbers. One that has left keeps its place for a while.
-#[derive(Default)]
-struct Stragglers(VecDeque<(u64, Option<Parked>)>);
-
-impl Stragglers {
-    fn take(&mut self, number: u64) -> Option<Parked> {
-        let at = self.0.binary_search_by_key(&number, |&(number, _)| number).ok()?;
-        self.0[at].1.take()
-    }
-
-    /// Takes the oldest, if it `is_too_late` for one that was parked then.
-    #[inline(always)]
-    fn take_oldest_if(&mut self, is_too_late: impl Fn(Time) -> bool) -> Option<Parked> {
-        let is_over =
-            |(_, parked): &mut (u64, Option<Parked>)| parked.as_ref().is_none_or(|it| is_too_late(it.since));
-        std::iter::from_fn(|| self.0.pop_front_if(is_over)).find_map(|(_, parked)| parked)
-    }
-}
-
-/// One shard's parked packets.
-struct Queue {
-    /// In the order of their tickets, with a gap for each that has left. It is kept short, and so in the cache.
-    packets: VecDeque<Option<Parked>>,
-    /// The next packet's. It is made ahead of time, since to copy one that has just been put together would stall.
-    ticket: Ticket,
-    /// The number of the first.
-    first: u64,
+/// One shard's packets that have left the window.
+#[derive(Default, Hash)]
+struct Aside {
     /// Those that the verdict on a later one has passed over. Most have been dropped by the owner.
     passed_over: Stragglers,
-    /// Those that were parked before the shard's route last [changed](Parking::reroute).
+    /// Those that were parked before the shard's route last changed.
     earlier: Stragglers,
+}
+
+/// The most that a shard may have in use, if all of some packets are to find room in it.
+#[derive(Clone, Copy)]
+pub(crate) struct Ample {
     bytes: usize,
     buffers: usize,
 }
 
-impl Queue {
-    /// Each shard of each run counts from its own number, far from any other. So a verdict that was meant for another matches nothing.
-    fn new(me: Member, worker: usize, shard: usize) -> Self {
-        let mut hasher = DefaultHasher::new();
-        (me, shard).hash(&mut hasher);
-        let first = (worker as u64) << WORKER_SHIFT | hasher.finish() >> (u64::BITS - WORKER_SHIFT + 1);
-        let (packets, passed_over, earlier) = Default::default();
-        let ticket =
-            Ticket { node: me.node.0.into(), incarnation: me.incarnation.into(), number: first.into() };
-        Self { packets, ticket, first, passed_over, earlier, bytes: 0, buffers: 0 }
-    }
-
-    /// Takes the packet that has this number.
-    #[inline(always)]
-    fn take(&mut self, number: u64) -> Option<Parked> {
-        let at = number.wrapping_sub(self.first) as usize;
-        match self.packets.get_mut(at) {
-            Some(place) => place.take(),
-            None => self.take_straggler(number),
-        }
-    }
-
-    #[cold]
-    fn take_straggler(&mut self, number: u64) -> Option<Parked> {
-        self.passed_over.take(number).or_else(|| self.earlier.take(number))
-    }
-
-    /// Clears its front of gaps, and of the packets that `are_passed_over` by their numbers and the times when they were parked.
-    #[inline(always)]
-    fn pass_over(&mut self, are_passed_over: impl Fn(u64, Time) -> bool) {
-        while let Some(place) = self
-            .packets
-            .pop_front_if(|place| place.as_ref().is_none_or(|it| are_passed_over(self.first, it.since)))
-        {
-            if place.is_some() {
-                self.passed_over.0.push_back((self.first, place));
-            }
-            self.first += 1;
-        }
-    }
+/// What has been found out about a packet that is to be parked.
+#[derive(Clone, Copy)]
+pub(crate) struct Note {
+    pub shard: ShardId,
+    pub headers_len: u8,
 }
 
 /// One worker's parked packets.
 pub(crate) struct Parking {
+    me: Member,
     /// Which of how many workers this is.
     worker: usize,
     workers: usize,
-    hold: Duration,
+    /// In nanoseconds.
+    hold: u64,
     room: usize,
     /// How many of the wire's buffers it has in all, and the most that it could have.
     buffers: usize,
@@ -144,33 +88,50 @@ pub(crate) struct Parking {
     from_len: usize,
     may_stop: bool,
     pub sample: Sample,
-    /// By shard.
-    queues: Vec<Queue>,
+    window: Window,
+    /// Both are by shard.
+    accounts: Vec<Account>,
+    aside: Vec<Aside>,
+    /// How many shards have a [way](Account::way).
+    ways: usize,
     /// How many packets are parked: in all, and for each hash of a flow.
     count: usize,
     of_flows: Vec<u32>,
-    /// The newest comes last, and is likely to be in the cache.
-    spare: Vec<Vec<u8>>,
+    /// Copies to use again. The newest comes last, and is likely to be in the cache.
+    spare: Vec<Stored>,
     approved: Approved,
+    has_had_verdicts: bool,
 }
 
 impl Parking {
     pub fn new(me: Member, settings: &Settings) -> Self {
+        // Each run counts from its own number, far from any other. So a verdict that was meant for another matches nothing.
+        let mut hasher = DefaultHasher::new();
+        (me, 0usize).hash(&mut hasher);
+        let first =
+            (settings.worker as u64) << WORKER_SHIFT | hasher.finish() >> (u64::BITS - WORKER_SHIFT + 1);
+        let account =
+            || Account { way: None, bytes: 0, buffers: 0, answered: Time::default(), routed_from: 0 };
         Self {
+            me,
             worker: settings.worker,
             workers: settings.workers,
-            hold: settings.hold,
+            hold: settings.hold.as_nanos() as u64,
             room: settings.held_bytes,
             buffers: 0,
             most_buffers: 0,
             from_len: settings.park_from.unwrap_or(NONE),
             may_stop: settings.may_stop_parking,
             sample: Sample::default(),
-            queues: (0..settings.shards).map(|shard| Queue::new(me, settings.worker, shard)).collect(),
+            window: Window::counting_from(first),
+            accounts: std::iter::repeat_with(account).take(settings.shards).collect(),
+            aside: std::iter::repeat_with(Aside::default).take(settings.shards).collect(),
+            ways: 0,
             count: 0,
             of_flows: Vec::new(),
             spare: Vec::new(),
             approved: Approved::default(),
+            has_had_verdicts: false,
         }
     }
 
@@ -187,18 +148,19 @@ impl Parking {
         self.most_buffers = self.buffers + free;
     }
 
-    /// Says that a shard's next headers may go another way. They may then overtake those that are on their way, by as long as a change
-    /// of owner takes. So their verdicts say nothing of those packets, which wait for their own until they are stale.
-    pub fn reroute(&mut self, shard: ShardId) {
-        let queue = &mut self.queues[shard.index()];
-        queue.pass_over(|_, _| true);
-        queue.earlier.0.extend(queue.passed_over.0.drain(..).filter(|(_, parked)| parked.is_some()));
+    /// Says which `way` a shard's next headers go, if its packets may be parked. They may overtake those that are on their way, by as
+    /// long as a change of owner takes. So their verdicts say nothing of those packets, which wait for their own until they are stale.
+    pub fn reroute(&mut self, shard: ShardId, way: Option<(Member, Epoch)>) {
+        let (account, aside) = (&mut self.accounts[shard.index()], &mut self.aside[shard.index()]);
+        self.ways = self.ways + usize::from(way.is_some()) - usize::from(account.way.is_some());
+        (account.way, account.routed_from) = (way, self.window.next_number());
+        aside.earlier.append(&mut aside.passed_over);
     }
 
     /// Whether [`wants`](Self::wants) is worth asking.
     #[inline(always)]
-    pub fn may_want(&self, packet: &[u8]) -> bool {
-        (packet.len() >= self.from_len) | (self.count > 0)
+    pub fn may_want(&self, shard: ShardId, packet: &[u8]) -> bool {
+        ((packet.len() >= self.from_len) | (self.count > 0)) && self.accounts[shard.index()].way.is_some()
     }
 
     /// Stops parking while the packets are many and small, if it may. Their flows are first counted for a whole sample, so that
@@ -227,206 +189,98 @@ impl Parking {
 
     /// The ticket that a packet would get, or `None` if the shard has no room for it.
     #[inline(always)]
-    pub fn ticket_for(&self, shard: ShardId, packet: &[u8]) -> Option<&Ticket> {
-        let queue = &self.queues[shard.index()];
-        let places = queue.packets.len() + queue.passed_over.0.len();
-        (queue.bytes + places * size_of::<Parked>() + packet.len() <= self.room).then_some(&queue.ticket)
+    pub fn ticket_for(&self, shard: ShardId, packet: &[u8]) -> Option<Ticket> {
+        let has_room = self.accounts[shard.index()].bytes + packet.len() <= self.room;
+        has_room.then(|| Ticket::new(self.me, self.window.next_number()))
     }
 
     /// Keeps a packet under [that ticket](Self::ticket_for). It may take the packet's buffer.
     #[inline(always)]
     pub fn park(&mut self, now: Time, shard: ShardId, parkable: Parkable<'_, '_>) {
         let Parkable { packet, headers_len, flow } = parkable;
-        let (queue, flow) = (&mut self.queues[shard.index()], flow.map(place_of));
+        let (account, flow) = (&mut self.accounts[shard.index()], flow.map(place_of));
         if let Some(flow) = flow {
             self.of_flows.resize(1 << FLOW_BITS, 0);
             self.of_flows[usize::from(flow)] += 1;
         }
-        queue.ticket.number = (queue.ticket.number() + 1).into();
-        self.count += 1;
-        // The place is made first, so that nothing goes by way of the stack.
-        let place = queue.packets.push_back_mut(None);
-        let parked = |packet| Some(Parked { packet, since: now, headers_len: headers_len as u8, flow });
-        if packet.has_buffer() && queue.buffers + self.buffers < self.most_buffers {
-            (queue.bytes, queue.buffers, self.buffers) =
-                (queue.bytes + packet.len(), queue.buffers + 1, self.buffers + 1);
-            *place = parked(Stored::InBuffer(packet.take()));
-        } else {
-            let mut copy = self.spare.pop().unwrap_or_default();
-            copy.clear();
-            copy.reserve_exact(packet.len());
-            copy.extend_from_slice(packet);
-            queue.bytes += copy.capacity();
-            *place = parked(Stored::Copied(copy));
-        }
+        let buffer = if account.buffers + self.buffers < self.most_buffers { packet.take() } else { None };
+        let packet = buffer.map_or_else(|| copy_of(packet, &mut self.spare), Stored::InBuffer);
+        let (bytes, buffers) = packet.size();
+        (account.bytes, account.buffers) = (account.bytes + bytes, account.buffers + buffers);
+        (self.count, self.buffers) = (self.count + 1, self.buffers + buffers);
+        let (stale_at, (number, mut places)) = (self.stale_at(now), self.window.add(1));
+        places.fill(number, Parked { packet, stale_at, shard, headers_len: headers_len as u8, flow });
     }
 
-    /// Takes the verdicts off the front of a datagram, and obeys them.
+    /// For so many packets in their buffers, if every packet is parked. They have at most so many `bytes`.
+    #[inline(always)]
+    pub fn ample_for(&self, packets: usize, bytes: impl FnOnce() -> usize) -> Option<Ample> {
+        if !self.wants_all() || self.ways == 0 {
+            return None;
+        }
+        let buffers = self.most_buffers.checked_sub(self.buffers + 2 * packets)?;
+        Some(Ample { bytes: self.room.checked_sub(bytes())?, buffers })
+    }
+
+    /// Whether a shard's packets may be parked, and [that](Self::ample_for) many would find room.
+    #[inline(always)]
+    pub fn is_ample(&self, shard: ShardId, ample: Ample) -> bool {
+        let is_ample =
+            |it: &Account| it.way.is_some() && it.bytes <= ample.bytes && it.buffers <= ample.buffers;
+        self.accounts.get(shard.index()).is_some_and(is_ample)
+    }
+
+    /// Parks those of some `packets` from the wire that have a bit in `run`, and hands off their headers. It must have been found ample for them.
     #[inline(never)]
-    pub fn obey_all(
+    pub fn park_all(
         &mut self,
         now: Time,
-        datagram: &mut &[u8],
-        tally: &mut Tally<Event>,
-        mut way_out: WayOut<'_, impl BurstFunction>,
-        output: &mut impl Output,
-    ) -> Result<(), Malformed> {
-        let _stage = Stage::Verdict.enter();
-        while Verdict::is_next(datagram) {
-            let mut found = ArrayVec::new();
-            let outcome = self.find_packets(datagram, &mut found, tally, output);
-            // Each packet is on another page, and misses of the TLB overlap only in a short loop.
-            for (_, Parked { packet, headers_len, .. }) in &found {
-                prefetch_to_write(packet.bytes(), 0);
-                prefetch_to_write(packet.bytes(), usize::from(*headers_len).saturating_sub(1));
-            }
-            // A gate releases many at a time, so verdicts come in runs of one shard.
-            for run in found.chunk_by_mut(|one, next| one.0.shard == next.0.shard) {
-                for (verdict, parked) in &mut *run {
-                    self.vacate(verdict.shard, parked);
-                    self.send(now, verdict, parked, tally, &mut way_out, output);
-                }
-                let (last, parked) = &run[run.len() - 1];
-                self.note_answer(last.shard, last.number, parked.since, tally);
-            }
-            found.drain(..).for_each(|(_, parked)| self.recycle(parked.packet));
-            self.approved.transmit(output);
-            outcome?;
-        }
-        Ok(())
-    }
-
-    /// Takes verdicts off the front of a datagram and their packets out of the queues, until as many are `found` as fit.
-    #[inline(always)]
-    fn find_packets<'a>(
-        &mut self,
-        datagram: &mut &'a [u8],
-        found: &mut ArrayVec<(Verdict<'a>, Parked), PREFETCHED>,
-        tally: &mut Tally<Event>,
-        output: &mut impl Output,
-    ) -> Result<(), Malformed> {
-        while !found.is_full()
-            && let Some(verdict @ Verdict { shard, number, .. }) = Verdict::read(datagram)?
-        {
-            tally.count(Event::VerdictsReceived);
-            match self.queues.get_mut(shard.index()).and_then(|queue| queue.take(number)) {
-                Some(parked) => found.push((verdict, parked)),
-                None => self.pass_on(verdict, tally, output),
-            }
-        }
-        Ok(())
-    }
-
-    /// Gives up the packets that are long overdue, now that the one of this `number` has been answered.
-    #[inline(never)]
-    fn note_answer(&mut self, shard: ShardId, number: u64, since: Time, tally: &mut Tally<Event>) {
-        let is_too_late = |parked_at| since.since(parked_at) > REORDERING;
-        self.queues[shard.index()]
-            .pass_over(|oldest, parked_at| oldest + (SHUFFLED as u64) < number || is_too_late(parked_at));
-        while let Some(unanswered) = self.queues[shard.index()].passed_over.take_oldest_if(is_too_late) {
-            self.discard(shard, unanswered, tally);
-        }
-    }
-
-    /// For a verdict on a packet that another worker parked before its shard moved here, or that has been given up.
-    #[cold]
-    fn pass_on(&self, verdict: Verdict<'_>, tally: &mut Tally<Event>, output: &mut impl Output) {
-        let parked_by = (verdict.number >> WORKER_SHIFT) as usize;
-        if parked_by != self.worker && parked_by < self.workers {
-            tally.count(Event::VerdictsSent);
-            verdict.pass_to(parked_by, output);
-        } else {
-            // Its owner let it pass, so nobody else has counted it as dropped.
-            tally.count(Event::VerdictsUnmatched);
-            tally.count(Event::DropStale);
-        }
-    }
-
-    /// Sends a packet as its verdict says, unless it is stale (rule 10). Most are left among the `approved`, to go together.
-    #[inline(always)]
-    fn send(
-        &mut self,
-        now: Time,
-        verdict: &Verdict<'_>,
-        parked: &mut Parked,
-        tally: &mut Tally<Event>,
-        way_out: &mut WayOut<'_, impl BurstFunction>,
+        packets: &mut [(impl Into<Arrival> + Copy, PacketRef<'_>)],
+        run: u64,
+        notes: &[Note; u64::BITS as usize],
         output: &mut impl Output,
     ) {
-        let (headers_len, stale_at) = (parked.headers_len.into(), parked.since + self.hold);
-        if now > stale_at {
-            tally.count(Event::DropStale);
-        } else {
-            let released = verdict.release(&mut parked.packet, headers_len, stale_at);
-            if released.has_buffer() && way_out.fits(&released) {
-                self.approved.push(released);
-            } else {
-                self.approved.transmit(output);
-                way_out.transmit(released, tally, output);
-            }
+        let (stale_at, me, count) = (self.stale_at(now), self.me, run.count_ones() as usize);
+        let ((mut number, mut window), accounts) = (self.window.add(count), &mut self.accounts[..]);
+        for at in places(run) {
+            let (Note { shard, headers_len }, (arrival, packet)) = (notes[at], &mut packets[at]);
+            let account = &mut accounts[shard.index()];
+            let Some((to, epoch)) = account.way else { unreachable!("it has been found ample") };
+            (account.bytes, account.buffers) = (account.bytes + packet.len(), account.buffers + 1);
+            let (headers, ticket) = (&packet[..headers_len.into()], Ticket::new(me, number));
+            Arrival::from((*arrival).into().side()).hand_off_headers(
+                headers,
+                ticket,
+                to,
+                Term { shard, epoch },
+                output,
+            );
+            let packet = Stored::InBuffer(packet.take().expect("it has a buffer"));
+            window.fill(number, Parked { packet, stale_at, shard, headers_len, flow: None });
+            number += 1;
         }
-    }
-
-    /// Gives up every packet that has gone stale.
-    pub fn sweep(&mut self, now: Time, tally: &mut Tally<Event>) {
-        let hold = self.hold;
-        let is_stale = |parked_at| now.since(parked_at) > hold;
-        for shard in (0..self.queues.len()).map(|shard| ShardId(shard as u16)) {
-            let queue = &mut self.queues[shard.index()];
-            queue.pass_over(|_, parked_at| is_stale(parked_at));
-            // A ring goes through all its room, so what a stall has needed would keep it out of the cache.
-            if queue.packets.capacity() > USUAL_ROOM.max(16 * queue.packets.len()) {
-                queue.packets.shrink_to(queue.packets.capacity() / 2);
-            }
-            while let Queue { passed_over, earlier, .. } = &mut self.queues[shard.index()]
-                && let Some(parked) =
-                    earlier.take_oldest_if(is_stale).or_else(|| passed_over.take_oldest_if(is_stale))
-            {
-                self.discard(shard, parked, tally);
-            }
-        }
-    }
-
-    /// Frees the room of a packet that has been taken out of its queue.
-    #[inline(always)]
-    fn vacate(&mut self, shard: ShardId, parked: &Parked) {
-        let (queue, (bytes, buffers)) = (&mut self.queues[shard.index()], parked.packet.size());
-        (queue.bytes, queue.buffers) = (queue.bytes - bytes, queue.buffers - buffers);
-        if let Some(flow) = parked.flow {
-            self.of_flows[usize::from(flow)] -= 1;
-        }
-        (self.count, self.buffers) = (self.count - 1, self.buffers - buffers);
-    }
-
-    #[inline(never)]
-    fn discard(&mut self, shard: ShardId, parked: Parked, tally: &mut Tally<Event>) {
-        self.vacate(shard, &parked);
-        tally.count(Event::PacketsUnanswered);
-        self.recycle(parked.packet);
+        (self.count, self.buffers) = (self.count + count, self.buffers + count);
     }
 
     #[inline(always)]
-    fn recycle(&mut self, packet: Stored) {
-        if let Stored::Copied(copy) = packet
-            && self.spare.len() < SPARE_BUFFERS
-        {
-            self.spare.push(copy);
-        }
+    fn stale_at(&self, parked_at: Time) -> Time {
+        Time::from_nanos(parked_at.as_nanos() + self.hold)
     }
 }
 
 impl Hash for Parking {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        for Queue { packets, ticket: _, first, passed_over, earlier, bytes: _, buffers: _ } in &self.queues {
-            (first, packets.len()).hash(hasher);
-            for (is_earlier, Stragglers(stragglers)) in [(true, earlier), (false, passed_over)] {
-                for (number, parked) in stragglers {
-                    parked.iter().for_each(|parked| (is_earlier, number, parked.packet.bytes()).hash(hasher));
-                }
-            }
-            packets.iter().for_each(|place| place.as_ref().map(|parked| parked.packet.bytes()).hash(hasher));
-        }
+        (&self.window, &self.aside).hash(hasher);
     }
+}
+
+#[inline(never)]
+fn copy_of(packet: &[u8], spare: &mut Vec<Stored>) -> Stored {
+    let mut copy = if let Some(Stored::Copied(copy)) = spare.pop() { copy } else { Box::default() };
+    copy.clear();
+    copy.reserve_exact(packet.len());
+    copy.extend_from_slice(packet);
+    Stored::Copied(copy)
 }
 
 fn place_of(flow: u32) -> u16 {

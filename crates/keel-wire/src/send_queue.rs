@@ -86,6 +86,10 @@ impl Contents {
         }
     }
 
+    pub(crate) fn datagrams(self) -> usize {
+        if let Self::Datagrams { count, .. } = self { count } else { 0 }
+    }
+
     fn frames(self) -> usize {
         if let Self::Frames(frames) = self { frames } else { 0 }
     }

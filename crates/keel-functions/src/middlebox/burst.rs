@@ -102,6 +102,12 @@ impl<L: Layout> BurstFunction for Middlebox<L> {
         Some(kinds::number_of(kind, parsed.side))
     }
 
+    /// Both keys of a record have its remote end.
+    #[inline(always)]
+    fn tie(&self, class: &Classified<Parsed, L::Key>) -> u32 {
+        flow::hash_of_remote::<L>(class.parsed.side, class.key)
+    }
+
     #[inline(always)]
     fn process_plain(
         &self,

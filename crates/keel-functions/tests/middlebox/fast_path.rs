@@ -54,12 +54,13 @@ impl<L: Layout> NetworkFunction for General<L> {
     }
 }
 
-/// It names the same kinds, so that the flows of a burst take their turns in the same order.
+/// It names the same kinds and ties, so that the flows of a burst take their turns in the same order.
 impl<L: Layout> BurstFunction for General<L> {
     const TURNS: [Option<usize>; keel_state::KINDS] = Middlebox::<L>::TURNS;
 
     pass_on! {
         fn ordinary_kind(&_, parsed: &Parsed) -> Option<usize>;
+        fn tie(&_, class: &Classified<Parsed, L::Key>) -> u32;
     }
 }
 

@@ -1,6 +1,6 @@
 //! The fast paths against the slow one, for every family, every kind of packet and record, and whatever can happen to a shard meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddrV4, SocketAddrV6};
 use std::sync::Arc;
 use std::time::Duration;
@@ -187,6 +187,7 @@ fn compare<L: Layout>(seed: u64, families: &[Family], complete: fn(&str) -> Stri
         both!(use_format(Formats::RUNTIME.oldest));
     }
     let mut conversations = Vec::from_iter((0..6).map(|number| Conversation::new(number, families, random)));
+    let mut ties = BTreeMap::new();
     for burst in 0..BURSTS {
         let mut packets = Vec::new();
         for _ in 0..random.random_range(1..6) {
@@ -199,6 +200,9 @@ fn compare<L: Layout>(seed: u64, families: &[Family], complete: fn(&str) -> Stri
                 let family = family.split(' ').find(|it| *it != "In").unwrap();
                 met.insert(format!("{family} {:?} {:?}", conversation.transport, packets[first].0));
             }
+        }
+        for (record, tie) in packets.iter().filter_map(|packet| record_and_tie(&fast, packet)) {
+            assert_eq!(*ties.entry(record).or_insert(tie), tie, "a flow's two directions have two ties");
         }
         let packets = || packets.iter().map(|(side, packet)| (*side, &packet[..]));
         let place = format!("seed {seed}, burst {burst}");
@@ -232,6 +236,19 @@ fn compare<L: Layout>(seed: u64, families: &[Family], complete: fn(&str) -> Stri
         }
     }
     met
+}
+
+/// For a packet that has a kind and a record: what tells that record from others, and the packet's tie.
+fn record_and_tie<L: Layout>(
+    pair: &keel_state::testing::Pair<Middlebox<L>>,
+    (side, packet): &(Side, Vec<u8>),
+) -> Option<(Vec<u128>, u32)> {
+    let (owner, function) = (pair.owner(), pair.owner().function());
+    let class =
+        function.classify(*side, packet).ok().filter(|it| function.ordinary_kind(&it.parsed).is_some())?;
+    let record = owner.store(function.steer(*side, packet).ok()?)?.record_with(class.index, class.key)?;
+    let key = keel_state::Record::key(record, 0);
+    Some((keel_state::RecordKey::parts(&key).iter().map(|part| part.0).collect(), function.tie(&class)))
 }
 
 /// Whether the owner would take the fastest path for a packet, if it came now.

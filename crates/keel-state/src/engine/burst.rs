@@ -32,29 +32,6 @@ pub(super) struct Staged<'p, 'a, F: BurstFunction> {
 
 type Burst<'p, 'a, F> = ArrayVec<Staged<'p, 'a, F>, BURST>;
 
-/// Some places in a burst, which are listed from the last to the first.
-struct Places {
-    /// They are at the end. Whatever is just before them may be overwritten.
-    all: [u8; BURST + 1],
-    first: usize,
-}
-
-impl Places {
-    const NONE: Self = Self { all: [0; BURST + 1], first: BURST + 1 };
-
-    /// It has no branch.
-    #[inline(always)]
-    fn push_front_if(&mut self, is_wanted: bool, at: usize) {
-        self.all[self.first - 1] = at as u8;
-        self.first -= usize::from(is_wanted);
-    }
-
-    #[inline(always)]
-    fn listed(&self) -> &[u8] {
-        &self.all[self.first..]
-    }
-}
-
 impl<F: BurstFunction> Engine<F> {
     /// Processes up to a [`BURST`] of packets, each of which is for one of the `shards` that this worker serves.
     #[inline(never)]
@@ -67,11 +44,11 @@ impl<F: BurstFunction> Engine<F> {
     ) {
         self.refusal.at_owner.earn(shards.len());
         self.packet_counts.count(shards);
-        let (mut burst, mut costly) = (Burst::new(), Places::NONE);
+        let mut burst = Burst::new();
         self.stage::<ANY_PARKED>(arrivals, shards, &mut burst);
         let _stage = Stage::Lookup.enter();
-        self.look_up(&mut burst, &mut costly);
-        self.prepare(&mut burst, costly.listed());
+        let costly = self.look_up(&mut burst);
+        self.prepare(&mut burst, &costly);
         self.dispatch(now, &mut burst, output);
     }
 
@@ -128,24 +105,26 @@ impl<F: BurstFunction> Engine<F> {
         }
     }
 
-    /// Guesses each packet's slot, and prefetches its record. Lists the packets that are `costly`,
+    /// Guesses each packet's slot, and prefetches its record. Returns the places of the packets that are costly,
     /// since they may open or close a flow.
     #[inline(never)]
-    fn look_up(&self, burst: &mut [Staged<'_, '_, F>], costly: &mut Places) {
+    fn look_up(&self, burst: &mut [Staged<'_, '_, F>]) -> Picked<u8, BURST> {
         let mut lookups = ArrayVec::<_, BURST>::new();
         lookups.extend(burst.iter().map(|Staged { shard, class, .. }| {
             let store = store_of(&self.shards, *shard);
             store.begin_lookup(class.index, store.hash(class.key))
         }));
-        lookups.iter().rev().for_each(Lookup::prefetch_bucket);
-        for (at, (staged, lookup)) in burst.iter_mut().zip(&lookups).enumerate().rev() {
+        lookups.iter().for_each(Lookup::prefetch_bucket);
+        let mut costly = Picked::new(0);
+        for (at, (staged, lookup)) in burst.iter_mut().zip(&lookups).enumerate() {
             staged.guess = lookup.guess();
-            costly.push_front_if(
+            costly.push_if(
                 (staged.guess == Guess::NONE) | self.function.may_close(&staged.class.parsed),
-                at,
+                at as u8,
             );
         }
         lookups.iter().zip(burst).for_each(|(lookup, staged)| lookup.prefetch_record(staged.guess));
+        costly
     }
 
     /// Prefetches what else the `costly` packets will need.

@@ -1,7 +1,7 @@
 //! Takes a burst's packets down their paths, in a loop for each [turn](BurstFunction::TURNS).
 //!
 //! Different flows may so change places within a burst. The packets of one record never do: those that find it by one index have one
-//! key and so one turn, and no packet passes one for another index, or one that has no kind, such as a fragment.
+//! key and so one turn. No packet passes one for another index that has [the same tie](BurstFunction::tie), or one that has no kind, such as a fragment.
 
 use std::hint::select_unpredictable;
 
@@ -16,6 +16,9 @@ use crate::{BurstFunction, ClassifiedBy, Event, KINDS, Output, Record, Slot, Tim
 /// The last turn is that of the packets which seem to have no record, or whose kind has no turn.
 const LAST: usize = KINDS;
 
+/// Packets for one index come in runs if they are from rings. After a shorter run than this, they are taken to come mixed.
+const LONG_RUN: usize = 24;
+
 /// It is given the places of the packets that it is to take.
 type Loop<F> = for<'p, 'a> fn(&mut Engine<F>, Time, &mut [Staged<'p, 'a, F>], &[u8]);
 
@@ -23,6 +26,33 @@ type Loop<F> = for<'p, 'a> fn(&mut Engine<F>, Time, &mut [Staged<'p, 'a, F>], &[
 struct Turns {
     places: [[u8; BURST]; LAST + 1],
     lens: [usize; LAST + 1],
+}
+
+/// Tells when two packets that are sorted together might find one record by different indexes.
+struct Ties {
+    /// By a hash of a packet's tie: the `stretch` of the last such packet, with its index in the low bits.
+    marks: [u16; 1 << Self::BITS],
+    stretch: u16,
+}
+
+impl Ties {
+    const BITS: u32 = 10;
+    const INDEX_BITS: u32 = 7;
+
+    fn begin_stretch(&mut self) {
+        self.stretch += 1 << Self::INDEX_BITS;
+    }
+
+    /// Notes a packet, and returns whether it may join the stretch.
+    #[inline(always)]
+    fn admit(&mut self, index: usize, tie: u32) -> bool {
+        let mark = self.stretch | index as u16;
+        let last = std::mem::replace(
+            &mut self.marks[(tie.wrapping_mul(0x9e37_79b1) >> (u32::BITS - Self::BITS)) as usize],
+            mark,
+        );
+        (last ^ mark).wrapping_sub(1) >= (1 << Self::INDEX_BITS) - 1
+    }
 }
 
 impl<'a, F: BurstFunction> Staged<'_, 'a, F> {
@@ -49,12 +79,26 @@ impl<F: BurstFunction> Engine<F> {
         }
         let loops = if in_buffers { const { &loops::<F, true>() } } else { const { &loops::<F, false>() } };
         let mut turns = Turns { places: [[0; BURST]; LAST + 1], lens: [0; LAST + 1] };
+        let mut ties = None;
         while let [first, ..] = burst {
             let mut taken = 1;
             if self.function.ordinary_kind(&first.class.parsed).is_none() {
                 self.process(now, first);
             } else {
-                taken = self.sort_into_turns(burst, &mut turns);
+                if ties.is_none() {
+                    let index = first.class.index;
+                    taken = self.sort_into_turns(burst, &mut turns, |class| class.index == index);
+                    if taken < LONG_RUN && burst.get(taken).is_some_and(|next| next.class.index != index) {
+                        ties = Some(Ties { marks: [0; _], stretch: 0 });
+                    }
+                }
+                if let Some(ties) = &mut ties {
+                    const { assert!(F::Record::INDEXES <= 1 << Ties::INDEX_BITS) };
+                    ties.begin_stretch();
+                    taken = self.sort_into_turns(burst, &mut turns, |class| {
+                        ties.admit(class.index, self.function.tie(class))
+                    });
+                }
                 for ((take, places), len) in loops.iter().zip(&turns.places).zip(turns.lens) {
                     if len > 0 {
                         take(self, now, &mut burst[..taken], &places[..len]);
@@ -78,9 +122,14 @@ impl<F: BurstFunction> Engine<F> {
         }
     }
 
-    /// Sorts the packets up to the first that has no kind or is for another index, and returns how many they are.
+    /// Sorts the packets up to the first that has no kind or that it may not `admit`, and returns how many they are.
     #[inline(never)]
-    fn sort_into_turns(&self, burst: &[Staged<'_, '_, F>], turns: &mut Turns) -> usize {
+    fn sort_into_turns(
+        &self,
+        burst: &[Staged<'_, '_, F>],
+        turns: &mut Turns,
+        mut admit: impl FnMut(&ClassifiedBy<F>) -> bool,
+    ) -> usize {
         let of_kinds: &[u8; KINDS] = const {
             let (mut of_kinds, mut kind) = ([LAST as u8; KINDS], 0);
             while kind < KINDS {
@@ -96,13 +145,13 @@ impl<F: BurstFunction> Engine<F> {
             &{ of_kinds }
         };
         turns.lens = [0; LAST + 1];
-        let index = burst[0].class.index;
         for (at, Staged { class, guess, .. }) in burst.iter().enumerate() {
             let Some(kind) = self.function.ordinary_kind(&class.parsed) else { return at };
-            if class.index != index {
+            if !admit(class) {
                 return at;
             }
-            let turn = select_unpredictable(guess.slot().is_some(), usize::from(of_kinds[kind]), LAST);
+            let turn =
+                select_unpredictable(guess.slot().is_some(), usize::from(of_kinds[kind % KINDS]), LAST);
             turns.places[turn][turns.lens[turn] % BURST] = at as u8;
             turns.lens[turn] += 1;
         }

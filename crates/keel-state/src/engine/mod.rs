@@ -125,8 +125,6 @@ struct Shard<R: Record, D> {
     owner: Option<Member>,
     /// Where its packets are handed off to, unless this worker has the owner's role. See `route`.
     next_hop: Option<Member>,
-    /// Whether its owner is one for which packets may be parked.
-    parks: bool,
     losses: u32,
     sizing: Option<Sizing>,
     role: Role<R, D>,
@@ -184,7 +182,6 @@ impl<F: BurstFunction> Engine<F> {
             epoch: Epoch(0),
             owner: None,
             next_hop: None,
-            parks: false,
             losses: 0,
             sizing: None,
             role: Role::Bystander,

@@ -14,13 +14,13 @@ pub(crate) struct WayOut<'a, F: BurstFunction> {
 impl<F: BurstFunction> WayOut<'_, F> {
     /// Whether a packet can leave as it is.
     #[inline(always)]
-    pub fn fits(&self, packet: &Released<'_>) -> bool {
-        self.function.fits(packet.bytes())
+    pub fn fits(&self, packet: &[u8]) -> bool {
+        self.function.fits(packet)
     }
 
     #[inline(always)]
     pub fn transmit(&mut self, packet: Released<'_>, events: &mut Tally<Event>, output: &mut impl Output) {
-        match self.fits(&packet) {
+        match self.fits(packet.bytes()) {
             true => output.transmit(packet),
             false => self.refit(packet, events, output),
         }

@@ -77,6 +77,13 @@ pub trait BurstFunction: NetworkFunction {
         None
     }
 
+    /// A number that is the same for any two packets with [kinds](Self::ordinary_kind) that could bear on one record, whichever indexes
+    /// they find it by. Packets for different indexes may change places only if it differs.
+    #[inline(always)]
+    fn tie(&self, _class: &ClassifiedBy<Self>) -> u32 {
+        0
+    }
+
     /// The fastest path, which is compiled apart for each [turn](Self::TURNS). It rewrites the packet, and returns the side that it leaves by and what it adds to its record.
     /// The record must stay [alike](crate::Record::is_alike), and its deadline must not come forward. Or else it changes nothing, and returns `None`.
     ///

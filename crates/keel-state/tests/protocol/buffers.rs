@@ -2,7 +2,8 @@
 
 use keel_memory::{Cache, Pool};
 use keel_state::testing::member;
-use keel_state::{Channel, Event, Member, Output, Released, Settings, ShardId, Side};
+use keel_state::{Channel, Event, Member, Output, PacketRef, Released, Settings, ShardId, Side};
+use proptest::prelude::*;
 use zerocopy::IntoBytes;
 
 use crate::counting::Story;
@@ -139,5 +140,40 @@ fn packets_in_buffers_take_the_same_room_in_the_gate_as_copies() {
             (rig.story.0.emitted.len() as u64, rig.story.events(OWNER, Event::DropGateFull)),
             (2 * turn, turn)
         );
+    }
+}
+
+proptest! {
+    /// Those in buffers are parked a run at a time while there is ample room, and the others one by one.
+    #[test]
+    fn a_burst_is_parked_in_order_and_within_its_budget_wherever_its_packets_are(
+        packets in prop::collection::vec((0..4u32, prop::bool::weighted(0.8)), 1..200),
+        budget in 1..200usize,
+    ) {
+        thread_local!(static POOL: &'static Pool = Pool::new(200, 256).unwrap());
+        let pool = POOL.with(|pool| *pool);
+        let mut story = Story::with(Settings { held_buffers: budget, park_from: Some(0), ..Settings::new(1) }, &[BACKUP]);
+        let bytes = Vec::from_iter(packets.iter().map(|&(flow, _)| packet(flow, 0)));
+        let mut cache = Cache::new(pool);
+        let mut buffers = Vec::from_iter(packets.iter().zip(&bytes).map(|(&(_, is_in_buffer), bytes)| {
+            let mut buffer = is_in_buffer.then(|| cache.allocate().unwrap())?;
+            buffer.append(bytes).unwrap();
+            Some(buffer)
+        }));
+        let offered = buffers.iter().flatten().count();
+        let burst = buffers.iter_mut().zip(&bytes).map(|(buffer, bytes)| match buffer {
+            Some(_) => (Side::Inside, PacketRef::from(buffer)),
+            None => (Side::Inside, PacketRef::from(&bytes[..])),
+        });
+        story.0.inject_burst(ENTRY, burst);
+        drop((buffers, cache));
+        let kept = if packets.len() <= 2 * budget { offered.min(budget) } else { 0 };
+        prop_assert_eq!((pool.buffers() - pool.available(), story.0.engines[ENTRY].held()), (kept, packets.len()));
+        story.0.settle();
+        let expected = packets.iter().enumerate().map(|(at, &(flow, _))| {
+            (ENTRY, Side::Outside, packet(flow, packets[..=at].iter().filter(|it| it.0 == flow).count() as u32))
+        });
+        prop_assert_eq!(&story.0.emitted, &Vec::from_iter(expected));
+        prop_assert_eq!((pool.available(), story.0.engines[ENTRY].held(), story.0.unaccounted()), (pool.buffers(), 0, 0));
     }
 }

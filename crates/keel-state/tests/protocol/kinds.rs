@@ -109,6 +109,10 @@ impl BurstFunction for Counting {
         )
     }
 
+    fn tie(&self, class: &Classified<Packet>) -> u32 {
+        class.parsed[0]
+    }
+
     fn process_plain(
         &self,
         found: Plain<'_, Count>,
@@ -175,6 +179,12 @@ fn flows_change_places_so_that_each_kind_has_one_turn() {
     }
 }
 
+#[test]
+fn so_do_a_packet_and_the_reply_of_another_flow_but_not_of_its_own() {
+    let left = send(&mut network(12), &[[3, PLAIN, 0], [9, REPLY, 1], [3, REPLY, 2], [0, PLAIN, 3]], 0);
+    assert_eq!(left, [[9, 2, 1], [3, 2, 0], [3, 3, 2], [0, 2, 3]]);
+}
+
 /// The two packets have different guesses, so nothing but their order of arrival says that they have to do with each other.
 #[test]
 fn a_reply_is_not_let_in_by_a_packet_that_came_after_it() {
@@ -199,7 +209,7 @@ fn packets_of_one_flow_share_a_change_until_it_would_carry() {
 proptest! {
     #[test]
     fn no_packet_passes_another_of_its_flow_or_one_that_has_no_kind(
-        runs in prop::collection::vec((0..24u32, prop_oneof![40 => Just(PLAIN), 20 => IN_PLACE..KINDLESS, 1 => Just(KINDLESS), 3 => Just(REPLY)], 1..4usize), 1..300),
+        runs in prop::collection::vec((0..24u32, prop_oneof![40 => Just(PLAIN), 20 => IN_PLACE..KINDLESS, 1 => Just(KINDLESS), 10 => Just(REPLY)], 1..4usize), 1..300),
         in_buffers in prop_oneof![Just(0), 0..MOST_PACKETS],
     ) {
         const OPEN: u32 = 18;

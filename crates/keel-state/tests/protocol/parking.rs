@@ -241,3 +241,20 @@ fn a_packet_that_was_given_up_before_its_verdict_came_counts_as_dropped() {
     story.0.deliver(&verdicts[0]);
     assert_eq!((left(&mut story).len(), story.events(ENTRY, Event::DropStale)), (1, 1));
 }
+
+#[test]
+fn a_packet_that_a_stall_has_kept_is_still_found_behind_very_many_later_ones() {
+    let mut story = Story::with(Settings { park_from: Some(0), ..Settings::new(1) }, &[1]);
+    send(&mut story, 1, 1);
+    let late = take_verdicts(&mut story);
+    for _ in 0..40 {
+        story.0.inject_burst(ENTRY, vec![(Side::Inside, [2_u32, 0].as_bytes()); 500]);
+        story.0.settle();
+    }
+    assert_eq!((left(&mut story).len(), story.0.engines[ENTRY].held()), (20_000, 1));
+    [0, 0].into_iter().for_each(|at| story.0.deliver(&late[at]));
+    assert_eq!(
+        (left(&mut story), story.events(ENTRY, Event::VerdictsUnmatched)),
+        (vec![(ENTRY, packet(1, 1, 1))], 1)
+    );
+}

@@ -26,7 +26,7 @@ use crate::frames::mac_for;
 use crate::quota::Quota;
 use crate::rings::{READ, Receivers, Senders};
 use crate::room::{DATAGRAMS_IN_READ, PASSED_ON};
-use crate::send_queue::{Departure, Outcome};
+use crate::send_queue::{Contents, Departure, Outcome};
 use crate::settings::{Peers, Settings};
 
 /// Of ARP, which anyone can forge, a thread takes so many packets in each interval.
@@ -48,6 +48,8 @@ pub(super) struct Lane {
     /// By lane.
     passed_on: Vec<Consumer<Passed>>,
     station: Station,
+    /// The trains whose frames have been queued since the last flush.
+    unflushed: Vec<Contents>,
     _kernel_port: Option<Socket>,
 }
 
@@ -98,7 +100,13 @@ impl Lane {
                 arp_quota: Quota::default(),
                 ways: Vec::new(),
             };
-            Self { receivers, passed_on: Vec::new(), station, _kernel_port: kernel_port.take() }
+            Self {
+                receivers,
+                passed_on: Vec::new(),
+                station,
+                unflushed: Vec::new(),
+                _kernel_port: kernel_port.take(),
+            }
         };
         let mut lanes: Vec<_> = [control].into_iter().chain(workers).enumerate().map(lane).collect();
         for from in 0..lanes.len() {
@@ -159,12 +167,12 @@ impl Lane {
         (earliest, more)
     }
 
-    /// Seals a train's datagrams straight into frames, and sends those to `node`.
-    pub fn send(
+    /// Seals a train's datagrams straight into frames, which leave for `node` by the next [`flush`](Self::flush).
+    pub fn send<'a>(
         &mut self,
         node: NodeId,
         departure: Departure,
-        train: &[u8],
+        datagrams: impl Iterator<Item = &'a [u8]>,
         sealer: &mut Sealer,
         tally: &mut Tally<Counter>,
     ) {
@@ -176,7 +184,7 @@ impl Lane {
             mac_for(*address.ip()),
             ethernet::IPV4,
         ));
-        for datagram in train.chunks(departure.stride) {
+        for datagram in datagrams {
             head[ethernet::HEADER_LEN..].copy_from_slice(&udp::headers(
                 *address,
                 departure.to,
@@ -186,17 +194,24 @@ impl Lane {
                 Stage::Cipher.time(|| sealer.seal_into(datagram, room))
             });
         }
-        let sent = senders.flush();
-        match sent.stale + sent.failed {
-            0 => departure.contents.count(Outcome::Sent, tally),
-            unsent => departure.contents.count_unsent(unsent, tally),
-        }
-        tally.add(Counter::MessagesUnsent, sent.spoiled);
+        self.unflushed.push(departure.contents);
     }
 
-    /// Looks after its sending ring, even if there is nothing to send.
+    /// Sends those frames, and looks after its sending ring even if there are none.
     pub fn flush(&mut self, tally: &mut Tally<Counter>) {
-        tally.add(Counter::MessagesUnsent, self.station.senders.flush().spoiled);
+        let sent = self.station.senders.flush();
+        // It is the last that find the ring full, or the time up.
+        let mut unsent = sent.stale + sent.failed;
+        for contents in self.unflushed.drain(..).rev() {
+            match unsent.min(contents.datagrams()) {
+                0 => contents.count(Outcome::Sent, tally),
+                of_these => {
+                    contents.count_unsent(of_these, tally);
+                    unsent -= of_these;
+                }
+            }
+        }
+        tally.add(Counter::MessagesUnsent, sent.spoiled);
     }
 
     /// Sends the ARP that is due. If it `is_awaited`, it becomes readable once frames wait.

@@ -3,6 +3,7 @@
 mod arp;
 mod lane;
 mod pieces;
+mod train;
 mod transport;
 
 use std::net::SocketAddrV4;
@@ -10,8 +11,8 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use keel_cluster::Registration;
-use keel_io::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
-use keel_memory::{Buffer, append};
+use keel_io::Socket;
+use keel_memory::{Buffer, append, append_between};
 use keel_seal::{Endpoint, HEADER_LEN, KeyRing, OVERHEAD, Opener, Rejected, Sealer};
 use keel_stages::Stage;
 use keel_state::{Channel, Member, NodeId, Tally, Time, WorkerNumber, invariant};
@@ -19,17 +20,12 @@ use keel_worker::{Datagram, Read};
 
 use self::lane::Sorted;
 use self::pieces::{JOINED_BYTES, Unfinished};
+use self::train::Train;
 pub use self::transport::Bound;
 use self::transport::{Transport, lane_of};
 use crate::Counter;
-use crate::send_queue::{Contents, Departure, SendQueue};
+use crate::send_queue::{Departure, Outcome, SendQueue};
 use crate::settings::Settings;
-
-/// The Ethernet, IPv4 and UDP headers of a datagram.
-const HEADERS: usize = 42;
-
-/// More than a train has bytes, so that one addition counts both a packet and its bytes.
-const PACKET: usize = 1 << 24;
 
 /// The memory that a link reads into.
 pub struct Inbox {
@@ -63,6 +59,7 @@ struct Sender {
     heartbeats: bool,
     /// Whether this node parks packets.
     parks: bool,
+    holds_verdicts: bool,
     /// The length of every datagram of a train but the last.
     stride: usize,
     deadline: Time,
@@ -82,16 +79,9 @@ struct Stream {
     sealer: Sealer,
     opener: Opener,
     unfinished: Unfinished,
-    /// Datagrams not yet sealed. The last is still open, and has no room for its tag yet.
-    train: Vec<u8>,
-    /// Where the last starts, and where its tag would if it were full. Both are zero while there is none.
-    open: usize,
-    full_at: usize,
-    /// How many of the train's bytes are handed-off packets, or verdicts on them, with a [`PACKET`] more for each.
-    handed_off: usize,
-    has_verdicts: bool,
-    /// What the rest of its bytes count as.
-    purpose: Counter,
+    train: Train,
+    /// Earlier trains that are [held](Link::hold_verdicts).
+    held: Vec<Train>,
 }
 
 fn endpoint(member: Member, lane: u8) -> Endpoint {
@@ -107,6 +97,7 @@ impl Link {
                 heartbeats: bound.lane == lane_of(None),
                 transport: bound.transport,
                 parks: settings.parks,
+                holds_verdicts: false,
                 stride: settings.datagram_bytes,
                 deadline: Time::NEVER,
                 tally: Tally::default(),
@@ -128,12 +119,8 @@ impl Link {
                 sealer: Sealer::new(key, self.me, endpoint(member, lane)),
                 opener: Opener::new(key, endpoint(member, lane), self.me),
                 unfinished: Unfinished::default(),
-                train: Vec::new(),
-                open: 0,
-                full_at: 0,
-                handed_off: 0,
-                has_verdicts: false,
-                purpose: Counter::HandOffBytes,
+                train: Train::default(),
+                held: Vec::new(),
             }
         };
         let streams = if self.sender.heartbeats { 1 } else { registration.usable_workers() };
@@ -158,43 +145,48 @@ impl Link {
     /// Queues a message for one worker of `to`.
     #[inline(always)]
     pub fn send(&mut self, to: Member, worker: WorkerNumber, channel: Channel, head: &[u8], body: &[u8]) {
-        self.send_parts(to, worker, channel, 1, [head, body, &[]]);
-    }
-
-    /// The same for bytes in three parts, which are so many `messages`. Several must fit in one datagram.
-    #[inline(always)]
-    pub fn send_parts(
-        &mut self,
-        to: Member,
-        worker: WorkerNumber,
-        channel: Channel,
-        messages: usize,
-        [head, body, tail]: [&[u8]; 3],
-    ) {
-        let peer =
-            self.peers.get_mut(to.node.index()).and_then(Option::as_mut).filter(|peer| peer.member == to);
-        let Some(peer) = peer else {
-            self.sender
-                .tally
-                .add(Counter::DropUnsentToPeer, if channel == Channel::Log { 0 } else { messages });
-            return self.sender.tally.add(Counter::MessagesUnsent, messages);
+        let (node, len) = (to.node.index(), head.len() + body.len());
+        let Some((worker, stream)) = stream_to(&mut self.peers, to, || worker) else {
+            self.sender.tally.add(Counter::DropUnsentToPeer, usize::from(channel != Channel::Log));
+            return self.sender.tally.count(Counter::MessagesUnsent);
         };
-        let (worker, len) = (worker.among(peer.streams.len()), head.len() + body.len() + tail.len());
-        let stream = &mut peer.streams[worker];
-        if stream.train.len() + len > stream.full_at {
-            if stream.train.is_empty() {
-                self.unsent.push((to.node.index(), worker));
+        if !stream.train.has_room_for(len) {
+            if stream.train.bytes.is_empty() {
+                self.unsent.push((node, worker));
             }
             if OVERHEAD + len > self.sender.stride {
-                return self.sender.queue_in_pieces(stream, channel, [head, body, tail]);
+                return self.sender.queue_in_pieces(stream, channel, [head, body]);
             }
             self.sender.begin_datagram(stream);
         }
-        self.sender.account(stream, channel, messages * PACKET + len);
-        append(&mut stream.train, head, body);
-        if !tail.is_empty() {
-            append(&mut stream.train, tail, &[]);
+        stream.train.account(channel, self.sender.log_counter(), 1, len);
+        append(&mut stream.train.bytes, head, body);
+    }
+
+    /// The same for a message in three parts, but only if the datagram that is being filled has room. Returns whether it had.
+    #[inline(always)]
+    pub fn add_to_datagram<const HEAD: usize, const TAIL: usize>(
+        &mut self,
+        to: Member,
+        worker: impl FnOnce() -> WorkerNumber,
+        channel: Channel,
+        parts: ([u8; HEAD], &[u8], [u8; TAIL]),
+    ) -> bool {
+        let len = HEAD + parts.1.len() + TAIL;
+        let Some((_, Stream { train, .. })) = stream_to(&mut self.peers, to, worker) else { return false };
+        let has_room = train.has_room_for(len);
+        if has_room {
+            train.account(channel, self.sender.log_counter(), 1, len);
+            append_between(&mut train.bytes, parts);
         }
+        has_room
+    }
+
+    /// Says whether trains with verdicts are to wait, even if they are full or flushed. They must while packets that were released
+    /// earlier wait for the wire, or a verdict could let its packet overtake one of those.
+    #[inline(always)]
+    pub fn hold_verdicts(&mut self, are_held: bool) {
+        self.sender.holds_verdicts = are_held;
     }
 
     /// Sends `payload` to one worker of `to` at once, in a datagram of its own that is padded if it is to be `full_size`.
@@ -204,12 +196,13 @@ impl Link {
         let Some(stream) = peer.and_then(|peer| peer.streams.get_mut(worker)) else { return };
         self.sender.send(stream);
         self.sender.begin_datagram(stream);
-        stream.train.extend_from_slice(payload);
+        stream.train.bytes.extend_from_slice(payload);
         if full_size {
-            stream.train.resize(self.sender.stride - (OVERHEAD - HEADER_LEN), 0);
+            stream.train.bytes.resize(self.sender.stride - (OVERHEAD - HEADER_LEN), 0);
         }
-        stream.purpose = Counter::ProbeBytes;
+        stream.train.purpose = Counter::ProbeBytes;
         self.sender.send(stream);
+        self.sender.flush_rings();
     }
 
     /// How many datagrams have gone to one worker of `to`, counting those that the kernel refused.
@@ -225,27 +218,26 @@ impl Link {
 
     /// Sends all that is queued.
     pub fn flush(&mut self) {
-        for (node, worker) in self.unsent.drain(..) {
-            if let Some(peer) = &mut self.peers[node] {
-                self.sender.send(&mut peer.streams[worker]);
-            }
-        }
-        if let Transport::Rings(lane) = &mut self.sender.transport {
-            lane.flush(&mut self.sender.tally);
-        }
+        self.flush_if(|_| true);
     }
 
     /// The same, but for trains that hold only handed-off packets. Returns whether there are any of those.
     pub fn flush_log(&mut self) -> bool {
+        self.flush_if(|stream| stream.train.purpose != Counter::HandOffBytes || !stream.held.is_empty());
+        !self.unsent.is_empty()
+    }
+
+    #[inline(always)]
+    fn flush_if(&mut self, is_due: impl Fn(&Stream) -> bool) {
         self.unsent.retain(|&(node, worker)| {
-            let Some(peer) = &mut self.peers[node] else { return false };
-            let stream = &mut peer.streams[worker];
-            if stream.purpose != Counter::HandOffBytes {
+            let stream = self.peers[node].as_mut().and_then(|peer| peer.streams.get_mut(worker));
+            let Some(stream) = stream else { return false };
+            if is_due(stream) {
                 self.sender.send(stream);
             }
-            !stream.train.is_empty()
+            !stream.train.bytes.is_empty() || !stream.held.is_empty()
         });
-        !self.unsent.is_empty()
+        self.sender.flush_rings();
     }
 
     /// Reads some of what has come.
@@ -361,6 +353,23 @@ impl Link {
     }
 }
 
+/// The stream to one worker of `to`, with its place among that node's.
+#[inline(always)]
+fn stream_to(
+    peers: &mut [Option<Peer>],
+    to: Member,
+    worker: impl FnOnce() -> WorkerNumber,
+) -> Option<(usize, &mut Stream)> {
+    let peer = peers.get_mut(to.node.index())?.as_mut().filter(|peer| peer.member == to)?;
+    match &mut peer.streams[..] {
+        [only] => Some((0, only)),
+        streams => {
+            let at = worker().among(streams.len());
+            Some((at, &mut streams[at]))
+        }
+    }
+}
+
 /// What the kernel checks for a socket: that a datagram comes from a member's address, and names that member's run and this one.
 /// Only someone who sees the traffic and can forge its source gets by, to fail authentication.
 #[inline]
@@ -396,69 +405,58 @@ impl Sender {
     /// For a message that the open datagram has no room for.
     #[inline(never)]
     fn begin_datagram(&mut self, stream: &mut Stream) {
-        if !stream.train.is_empty() {
-            let datagrams = stream.open / self.stride + 2;
-            if datagrams > MAX_TRAIN_SEGMENTS || datagrams * self.stride > MAX_TRAIN_BYTES {
-                self.send(stream);
-            } else {
-                stream.open += self.stride;
-            }
+        if stream.train.is_full(self.stride) {
+            self.send(stream);
+            self.flush_rings();
         }
-        stream.train.resize(stream.open + HEADER_LEN, 0);
-        stream.full_at = stream.open + self.stride - (OVERHEAD - HEADER_LEN);
+        stream.train.begin_datagram(self.stride);
     }
 
-    /// Notes what so many bytes of a train are for. They include a [`PACKET`] if they begin a message.
     #[inline(always)]
-    fn account(&self, stream: &mut Stream, channel: Channel, len: usize) {
-        match channel {
-            Channel::HandOff => stream.handed_off += len,
-            Channel::Verdict => (stream.handed_off, stream.has_verdicts) = (stream.handed_off + len, true),
-            Channel::Log => stream.purpose = self.log_counter(),
-        }
-    }
-
     fn log_counter(&self) -> Counter {
         if self.heartbeats { Counter::HeartbeatBytes } else { Counter::LogBytes }
     }
 
+    /// Sends or holds a stream's trains. On rings they leave with the next [`flush_rings`](Self::flush_rings).
     fn send(&mut self, stream: &mut Stream) {
-        if stream.train.is_empty() {
-            return;
+        let Stream { node, address, sealer, train, held, .. } = stream;
+        if self.holds_verdicts && (train.has_verdicts || !held.is_empty()) {
+            return held.extend((!train.bytes.is_empty()).then(|| std::mem::take(train)));
         }
+        for train in held.iter_mut().chain([train]).filter(|train| !train.bytes.is_empty()) {
+            self.send_train(train, (*node, *address), sealer);
+        }
+        held.clear();
+    }
+
+    fn send_train(&mut self, train: &mut Train, (node, to): (NodeId, SocketAddrV4), sealer: &mut Sealer) {
         let _stage = Stage::KernelToPeers.enter();
-        stream.train.resize(stream.train.len() + OVERHEAD - HEADER_LEN, 0);
-        let stride = if stream.open == 0 { stream.train.len() } else { self.stride };
-        let datagrams = stream.train.len().div_ceil(stride);
-        let (packets, handed_off) = (stream.handed_off / PACKET, stream.handed_off % PACKET);
-        let others = stream.train.len() + datagrams * HEADERS - handed_off;
-        let bytes = [(Counter::HandOffBytes, handed_off), (stream.purpose, others)];
-        let contents = Contents::Datagrams { count: datagrams, packets, bytes };
+        let (stride, contents) = train.close(self.stride, matches!(self.transport, Transport::Socket { .. }));
         // Sealing numbers the datagrams, and the receiver would take a gap in the numbers for loss on the path.
         if crate::now() <= self.deadline {
-            let departure = Departure {
-                source: 0,
-                to: stream.address,
-                stride,
-                stale_at: self.deadline,
-                contents,
-                // A parked packet stops holding back its flow once it is queued for the wire, and the next may be handed off whole.
-                follows_frames: stream.has_verdicts || self.parks && stream.handed_off > 0,
-            };
-            let Stream { node, train, sealer, .. } = stream;
+            // A parked packet stops holding back its flow once it is queued for the wire, and the next may be handed off whole.
+            let follows_frames = train.has_verdicts || self.parks && train.has_hand_offs();
+            let departure =
+                Departure { source: 0, to, stride, stale_at: self.deadline, contents, follows_frames };
             match &mut self.transport {
                 Transport::Socket { queue, .. } => {
                     Stage::Cipher
-                        .time(|| train.chunks_mut(stride).for_each(|datagram| sealer.seal(datagram)));
-                    queue.send(departure, train, &mut self.tally)
+                        .time(|| train.bytes.chunks_mut(stride).for_each(|datagram| sealer.seal(datagram)));
+                    queue.send(departure, &mut train.bytes, &mut self.tally)
                 }
-                Transport::Rings(lane) => lane.send(*node, departure, train, sealer, &mut self.tally),
+                Transport::Rings(lane) => {
+                    lane.send(node, departure, train.datagrams(stride), sealer, &mut self.tally)
+                }
             }
         } else {
-            contents.count_unsent(datagrams, &mut self.tally);
+            contents.count(Outcome::Stale, &mut self.tally);
         }
-        stream.train.clear();
-        (stream.open, stream.full_at) = (0, 0);
-        (stream.handed_off, stream.has_verdicts, stream.purpose) = (0, false, Counter::HandOffBytes);
+        train.clear();
+    }
+
+    fn flush_rings(&mut self) {
+        if let Transport::Rings(lane) = &mut self.transport {
+            Stage::KernelToPeers.time(|| lane.flush(&mut self.tally));
+        }
     }
 }

@@ -12,7 +12,7 @@ use keel_worker::Datagram;
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::{Link, PACKET, Sender, Stream};
+use super::{Link, Sender, Stream};
 
 /// Room for the messages that one read can finish: twice what it can bring.
 pub(super) const JOINED_BYTES: usize = 4 << 20;
@@ -32,17 +32,17 @@ struct Head {
 
 impl Sender {
     #[inline(never)]
-    pub(super) fn queue_in_pieces(&mut self, stream: &mut Stream, channel: Channel, parts: [&[u8]; 3]) {
+    pub(super) fn queue_in_pieces(&mut self, stream: &mut Stream, channel: Channel, parts: [&[u8]; 2]) {
         let message = parts.concat();
         // In a run of such messages each begins where the last ended, so that no datagram is mostly padding.
-        if open_head(stream).is_none() || stream.train.len() == stream.full_at {
+        if open_head(stream).is_none() || stream.train.bytes.len() == stream.train.full_at {
             self.begin_with_piece(stream, channel, &[]);
         }
-        let (first, mut rest) = message.split_at(stream.full_at - stream.train.len());
+        let (first, mut rest) = message.split_at(stream.train.full_at - stream.train.bytes.len());
         let head = open_head(stream).expect("it has one now");
         (head.begun, head.message_len) = ((first.len() as u16).into(), (message.len() as u32).into());
-        stream.train.extend_from_slice(first);
-        self.account(stream, channel, PACKET + first.len());
+        stream.train.bytes.extend_from_slice(first);
+        stream.train.account(channel, self.log_counter(), 1, first.len());
         while !rest.is_empty() {
             rest = self.begin_with_piece(stream, channel, rest);
         }
@@ -51,19 +51,20 @@ impl Sender {
     /// Begins a datagram with as much of `rest` as fits, and returns what is left.
     fn begin_with_piece<'a>(&mut self, stream: &mut Stream, channel: Channel, rest: &'a [u8]) -> &'a [u8] {
         self.begin_datagram(stream);
-        let room = stream.full_at - stream.train.len() - size_of::<Head>();
+        let room = stream.train.full_at - stream.train.bytes.len() - size_of::<Head>();
         let (piece, rest) = rest.split_at(rest.len().min(room));
         let head = Head { mark: MARK, continued: (piece.len() as u16).into(), ..Head::default() };
-        stream.train.extend_from_slice(head.as_bytes());
-        stream.train.extend_from_slice(piece);
-        self.account(stream, channel, piece.len());
+        stream.train.bytes.extend_from_slice(head.as_bytes());
+        stream.train.bytes.extend_from_slice(piece);
+        stream.train.account(channel, self.log_counter(), 0, piece.len());
         rest
     }
 }
 
 /// The head of the datagram that is being filled, if that has one.
 fn open_head(stream: &mut Stream) -> Option<&mut Head> {
-    let (head, _) = Head::mut_from_prefix(stream.train.get_mut(stream.open + HEADER_LEN..)?).ok()?;
+    let (head, _) =
+        Head::mut_from_prefix(stream.train.bytes.get_mut(stream.train.open + HEADER_LEN..)?).ok()?;
     (head.mark == MARK).then_some(head)
 }
 

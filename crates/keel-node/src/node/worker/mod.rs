@@ -10,7 +10,6 @@ mod siblings;
 mod sockets;
 #[cfg(test)]
 mod tests;
-mod verdicts;
 mod view;
 
 use std::collections::BTreeMap;
@@ -118,7 +117,6 @@ impl<S: Service> Worker<S> {
                 commit_latency,
                 tally,
                 link_frames: Default::default(),
-                verdicts: Default::default(),
                 discarded: 0,
             },
             inbox: Inbox::new(inlet),

@@ -15,7 +15,6 @@ use keel_worker::{Datagram, Io, Progress, Read};
 use prometheus::local::LocalHistogram;
 use tracing::error;
 
-use super::verdicts::Verdicts;
 use super::{News, SharedProgress, Siblings, Tell, passed};
 use crate::Counter;
 use crate::function::Extension;
@@ -41,7 +40,6 @@ pub(super) struct Sockets {
     pub extension: Arc<dyn Extension>,
     pub commit_latency: LocalHistogram,
     pub tally: Tally<Counter>,
-    pub verdicts: Verdicts,
     /// Frames from the routers that were dropped unseen, and so are not among the ingress's packets.
     pub discarded: u64,
 }
@@ -86,6 +84,24 @@ impl Sockets {
     /// packets wait for the log.
     pub fn send_queues(&mut self) -> impl Iterator<Item = (&mut SendQueue, &mut Tally<Counter>)> {
         self.link.send_queue().into_iter().chain(self.egress.send_queue())
+    }
+
+    #[inline(never)]
+    fn send_in_parts(
+        &mut self,
+        to: Member,
+        shard: ShardId,
+        channel: Channel,
+        [head, body, tail]: [&[u8]; 3],
+    ) {
+        let mut room = [0; 128];
+        let Some(joined) = room.get_mut(..body.len() + tail.len()) else {
+            return self.send(to, shard, channel, head, &[body, tail].concat());
+        };
+        let (for_body, for_tail) = joined.split_at_mut(body.len());
+        for_body.copy_from_slice(body);
+        for_tail.copy_from_slice(tail);
+        self.send(to, shard, channel, head, joined);
     }
 }
 
@@ -166,9 +182,7 @@ impl Io for Sockets {
 
     fn flush_wire(&mut self) {
         self.egress.flush();
-        self.verdicts.drain(|to, worker, count, all| {
-            self.link.send_parts(to, worker, Channel::Verdict, count, [all, &[], &[]])
-        });
+        self.link.hold_verdicts(false);
     }
 
     fn send_probe(&mut self, to: Member, worker: usize, payload: &[u8], full_size: bool) {
@@ -187,6 +201,9 @@ impl Io for Sockets {
 impl Output for Sockets {
     #[inline(always)]
     fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
+        if channel == Channel::Verdict {
+            self.link.hold_verdicts(true);
+        }
         let worker = self.workers.of(shard);
         match to == self.me {
             true => {
@@ -194,14 +211,25 @@ impl Output for Sockets {
                     .add(Counter::PacketsPassedBetweenWorkers, usize::from(channel == Channel::HandOff));
                 self.siblings.send(worker, head, body);
             }
-            false if channel == Channel::Verdict => self.verdicts.push(to, worker, head, body),
             false => self.link.send(to, worker, channel, head, body),
         }
     }
 
     #[inline(always)]
-    fn hand_off_parts(&mut self, to: Member, shard: ShardId, parts: [&[u8]; 3]) {
-        self.link.send_parts(to, self.workers.of(shard), Channel::HandOff, 1, parts);
+    fn send_headers<const HEAD: usize, const TAIL: usize>(
+        &mut self,
+        (to, shard): (Member, ShardId),
+        channel: Channel,
+        parts: ([u8; HEAD], &[u8], [u8; TAIL]),
+    ) {
+        if channel == Channel::Verdict {
+            self.link.hold_verdicts(true);
+        }
+        if !self.link.add_to_datagram(to, || self.workers.of(shard), channel, parts) {
+            std::hint::cold_path();
+            let (head, headers, tail) = parts;
+            self.send_in_parts(to, shard, channel, [&{ head }, headers, &{ tail }]);
+        }
     }
 
     #[inline(always)]

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use keel_memory::Buffer;
 
 use super::Released;
+use super::verdict::Verdict;
 use crate::{Output, Side, Time};
 
 /// So many empty lists are kept for use again, which is more than a shard needs unless it stalls.
@@ -102,19 +103,31 @@ impl Default for Approved {
 }
 
 impl Approved {
-    /// The packet must have a buffer.
+    /// Says that some of them go stale at this time, or later.
     #[inline(always)]
-    pub fn push(&mut self, Released { side, mut bytes, stale_at }: Released<'_>) {
-        self.frames[side as usize].push(bytes.take().expect("it has a buffer"));
+    pub fn expect(&mut self, stale_at: Time) {
         self.stale_at = self.stale_at.min(stale_at);
     }
 
+    /// For the packet that the verdict has rewritten.
     #[inline(always)]
+    pub fn push(&mut self, verdict: Verdict<'_>, frame: Buffer) {
+        self.frames[verdict.side as usize].push(frame);
+    }
+
+    /// How many it has.
+    #[inline(always)]
+    pub fn count(&self) -> usize {
+        self.frames[0].len() + self.frames[1].len()
+    }
+
+    #[inline(never)]
     pub fn transmit(&mut self, output: &mut impl Output) {
         let stale_at = std::mem::replace(&mut self.stale_at, Time::NEVER);
         for (side, frames) in [Side::Inside, Side::Outside].into_iter().zip(&mut self.frames) {
             if !frames.is_empty() {
-                output.transmit_all(ReleasedFrames { side, frames, stale_at, addressing: None });
+                let addressing = output.address(side, frames);
+                output.transmit_all(ReleasedFrames { side, frames, stale_at, addressing });
                 frames.clear();
             }
         }

@@ -1,14 +1,14 @@
 //! What the gate releases for a packet that is [parked](crate::parking) at the node where it arrived.
 
-use keel_memory::overwrite;
+use keel_memory::{Buffer, PacketRef, overwrite};
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::Released;
 use crate::decode::{Malformed, take};
 use crate::message::VERDICT;
-use crate::parked::{Stored, Ticket};
-use crate::{Channel, Output, ShardId, Side, Time};
+use crate::parked::Ticket;
+use crate::{Channel, Output, ShardId, Side, Time, splice};
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -21,16 +21,17 @@ struct Head {
 }
 
 /// Leave for one parked packet to go, with its headers as they were rewritten. Only the gate sends one.
+#[derive(Clone, Copy)]
 pub(crate) struct Verdict<'a> {
     pub shard: ShardId,
     /// That of the packet's [`Ticket`].
     pub number: u64,
-    side: Side,
+    pub(super) side: Side,
     headers: &'a [u8],
 }
 
 /// Answers headers that have passed the gate, and that are still followed by their ticket.
-#[inline(never)]
+#[inline(always)]
 pub(super) fn send(shard: ShardId, side: Side, held: &[u8], output: &mut impl Output) {
     let Ok((headers, ticket)) = Ticket::read_from_suffix(held) else {
         unreachable!("it was checked on arrival")
@@ -38,7 +39,8 @@ pub(super) fn send(shard: ShardId, side: Side, held: &[u8], output: &mut impl Ou
     let (number, len) = (ticket.number().into(), headers.len() as u8);
     let head = Head { kind: VERDICT, shard: shard.0.into(), number, side: side as u8, len };
     output.approved(side, headers);
-    output.send(ticket.parked_at(), shard, Channel::Verdict, head.as_bytes(), headers);
+    let head: [u8; size_of::<Head>()] = zerocopy::transmute!(head);
+    output.send_headers((ticket.parked_at(), shard), Channel::Verdict, (head, headers, []));
 }
 
 impl<'a> Verdict<'a> {
@@ -74,12 +76,24 @@ impl<'a> Verdict<'a> {
 
     /// Writes the new headers in place of the packet's, which are `replaced` bytes long.
     #[inline(always)]
-    pub fn release<'p>(&self, packet: &'p mut Stored, replaced: usize, stale_at: Time) -> Released<'p> {
-        if self.headers.len() == replaced {
-            overwrite(packet.bytes_mut(), self.headers);
-        } else {
-            packet.replace_front(replaced, self.headers);
+    pub fn rewrite(self, packet: &mut Buffer, replaced: usize) {
+        match self.headers.len() == replaced {
+            true => overwrite(packet, self.headers),
+            false => splice::replace_in_buffer(packet, replaced, self.headers),
         }
-        Released { side: self.side, bytes: packet.lend(), stale_at }
+    }
+
+    /// The same for a copy.
+    pub fn rewrite_copy(self, packet: &mut Vec<u8>, replaced: usize) {
+        match self.headers.len() == replaced {
+            true => overwrite(packet, self.headers),
+            false => splice::replace_in_copy(packet, 0, replaced, self.headers),
+        }
+    }
+
+    /// For the packet that it has rewritten.
+    #[inline(always)]
+    pub fn release(self, bytes: PacketRef<'_>, stale_at: Time) -> Released<'_> {
+        Released { side: self.side, bytes, stale_at }
     }
 }

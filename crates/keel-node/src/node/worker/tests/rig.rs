@@ -99,7 +99,6 @@ impl Node {
                 commit_latency: Histogram::with_opts(HistogramOpts::new("unused", "unused")).unwrap().local(),
                 tally: Tally::default(),
                 link_frames: Default::default(),
-                verdicts: Default::default(),
                 discarded: 0,
             };
             io.egress.set_next_hops(&[NextHop { mac: Some([2; 6]), up: true, discriminator: 1 }; 2]);
