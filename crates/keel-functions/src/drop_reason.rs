@@ -78,6 +78,8 @@ pub enum DropReason {
     BacklogFull,
     /// It would open a flow, and its node has yet to get the policy that `keel apply` last stored.
     OldPolicy,
+    /// A rule rejects the flow that it would open.
+    Rejected,
 }
 
 impl DropReason {

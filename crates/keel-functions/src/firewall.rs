@@ -27,6 +27,9 @@ pub enum Action {
     /// Drops their first packet, silently.
     #[serde(alias = "DROP", alias = "Drop")]
     Drop,
+    /// The same, but a subscriber who has sent it is told.
+    #[serde(alias = "REJECT", alias = "Reject")]
+    Reject,
 }
 
 /// Which way a flow's first packet travels.
@@ -150,6 +153,7 @@ impl Rules {
         match first_match.map_or(default, |at| self.rules[at].action) {
             Action::Accept => Ok(()),
             Action::Drop => Err(DropReason::Rule),
+            Action::Reject => Err(DropReason::Rejected),
         }
     }
 }

@@ -35,6 +35,12 @@ pub enum Note {
     FlowsWoken,
     /// Such a flow was ended, because a new one needed its room.
     SleepersGaveWay,
+    /// Keel told a subscriber by an RST that its connection is gone, or that a rule rejects it.
+    ResetsSent,
+    /// It would have, but had made too many.
+    ResetsWithheld,
+    /// A subscriber that had no free port got back that of one of its closed connections.
+    ClosedPortsReused,
 }
 
 impl Reason for Note {

@@ -1,4 +1,4 @@
-//! Limits the ICMP errors that Keel makes (RFC 1812, section 4.3.2.8).
+//! Limits the ICMP errors and the RSTs that Keel makes (RFC 1812, section 4.3.2.8).
 //!
 //! A flood must not use up the errors that other subscribers need for finding their path's MTU, and there is no room for an
 //! allowance for each. So each subscriber draws on one allowance in each of two rows, picked by a secret hash, and is refused
@@ -26,6 +26,8 @@ pub(crate) enum Budget {
     MtuOfFlow,
     /// The same about any other packet, which anybody may be able to send to any subscriber.
     MtuWithoutFlow,
+    /// Notices of packets that cannot pass, of which one host may cause any number.
+    Notice,
     Other,
 }
 

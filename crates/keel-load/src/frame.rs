@@ -147,6 +147,8 @@ pub enum Reading {
     },
     /// Neither TCP nor UDP, so the middlebox's own: an ICMP error, say.
     Foreign,
+    /// A sound RST with no option, data or window. None of ours is so bare, so the middlebox has made it.
+    Reset,
 }
 
 /// As the arguments of `keel explain`.
@@ -291,6 +293,13 @@ impl Packet {
                 _ => !is_ipv6(bytes) || protocol == ICMPV6,
             };
             return if whole { Reading::Foreign } else { Reading::Corrupt { forbidden: false } };
+        }
+        if let Some(bare @ [.., 0x50, flags, 0, 0, _, _, 0, 0]) = rest.first_chunk::<20>()
+            && (protocol, len, flags & !flag::ACK) == (TCP, HEADERS, flag::RST)
+            && is_right
+            && fold(address_sum + u64::from(TCP) + 20 + sum(bare)) == 0xffff
+        {
+            return Reading::Reset;
         }
         if rest.len() < usize::from(SMALLEST) - 20 {
             return Reading::Corrupt { forbidden: true };

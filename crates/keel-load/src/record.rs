@@ -158,7 +158,9 @@ impl Record {
             Reading::Corrupt { forbidden: true } => {
                 self.breach(|all| &mut all.leaked, || example("a packet that was sent damaged"));
             }
-            Reading::Intact(..) | Reading::Corrupt { .. } => {
+            // A subscriber is told of a connection that the middlebox does not have. Its loss is judged by the packets that are missing.
+            Reading::Reset if side == Side::Inside => {}
+            Reading::Intact(..) | Reading::Corrupt { .. } | Reading::Reset => {
                 self.breach(|all| &mut all.misdelivered, || example("a corrupt packet"))
             }
             Reading::Foreign => {}

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4};
 use zerocopy::IntoBytes;
 
 use crate::checksum::Sum;
-use crate::ip::Network;
+use crate::ip::{Network, TTL};
 use crate::ipv4::{self, DONT_FRAGMENT, Header, OFFSET};
 use crate::rewrite::set_port;
 use crate::{End, Endpoint, Protocol, Refusal, icmp, ipv6};
@@ -15,16 +15,21 @@ pub(crate) const HEADER_LEN: usize = 8;
 pub(crate) const QUOTED_PAYLOAD: usize = 8;
 /// RFC 1812, section 4.3.2.3.
 pub(crate) const LONGEST: usize = 576;
-const TTL: u8 = 64;
 /// A code of "time exceeded",
 const IN_TRANSIT: u8 = 0;
-/// and three of "unreachable".
+/// and five of "unreachable".
 const NET: u8 = 0;
 const HOST: u8 = 1;
+const PROHIBITED: u8 = 13;
+const PROTOCOL: u8 = 2;
 const FRAGMENTATION_NEEDED: u8 = 4;
-/// ICMPv6's codes for the first two of those.
+/// ICMPv6's codes for the first three of those.
 const NO_ROUTE: u8 = 0;
 const ADDRESS: u8 = 3;
+const PROHIBITED_V6: u8 = 1;
+/// Its code of "parameter problem" for the fourth, and where the fixed header names the protocol (RFC 7915, section 4.2).
+const UNKNOWN_NEXT_HEADER: u8 = 1;
+const NEXT_HEADER_AT: u16 = 6;
 
 /// What an error of Keel's own says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +40,10 @@ pub enum Complaint {
     TooBig(u16),
     /// There is no room for its flow (RFC 6888, REQ-11).
     HostUnreachable,
+    /// A rule rejects it (RFC 1812, section 5.2.7.1).
+    Prohibited,
+    /// Its protocol cannot cross.
+    ProtocolUnreachable,
 }
 
 /// An error, and the two ends of the packet that it is about.
@@ -200,14 +209,16 @@ impl Complaint {
     }
 
     fn about_ipv6(self, packet: &[u8], source: Ipv6Addr) -> Vec<u8> {
-        let (kind, code, mtu) = match self {
+        let (kind, code, detail) = match self {
             Self::TimeExceeded => (icmp::v6::TIME_EXCEEDED, IN_TRANSIT, 0),
             Self::TooBig(mtu) => (icmp::v6::TOO_BIG, 0, mtu),
             Self::HostUnreachable => (icmp::v6::UNREACHABLE, ADDRESS, 0),
+            Self::Prohibited => (icmp::v6::UNREACHABLE, PROHIBITED_V6, 0),
+            Self::ProtocolUnreachable => (icmp::v6::PARAMETER_PROBLEM, UNKNOWN_NEXT_HEADER, NEXT_HEADER_AT),
         };
         let quote = &packet[..packet.len().min(ipv6::LEAST_MTU - ipv6::HEADER_LEN - HEADER_LEN)];
         let to = ipv6::addresses(packet).map_or(Ipv6Addr::UNSPECIFIED, |(sender, _)| sender);
-        let message = [&[kind, code, 0, 0, 0, 0][..], &mtu.to_be_bytes(), quote].concat();
+        let message = [&[kind, code, 0, 0, 0, 0][..], &detail.to_be_bytes(), quote].concat();
         ipv6::packet([source, to], TTL, ipv6::ICMP, &message, 2)
     }
 
@@ -216,6 +227,8 @@ impl Complaint {
             Self::TimeExceeded => (icmp::TIME_EXCEEDED, IN_TRANSIT, 0),
             Self::TooBig(mtu) => (icmp::UNREACHABLE, FRAGMENTATION_NEEDED, mtu),
             Self::HostUnreachable => (icmp::UNREACHABLE, HOST, 0),
+            Self::Prohibited => (icmp::UNREACHABLE, PROHIBITED, 0),
+            Self::ProtocolUnreachable => (icmp::UNREACHABLE, PROTOCOL, 0),
         };
         let quote = &packet[..packet.len().min(LONGEST - size_of::<Header>() - HEADER_LEN)];
         let len = size_of::<Header>() + HEADER_LEN + quote.len();

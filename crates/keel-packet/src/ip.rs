@@ -62,6 +62,9 @@ impl<'a, E: Endpoint> Network<'a, E> {
     }
 }
 
+/// Of the packets that are made here.
+pub(crate) const TTL: u8 = 64;
+
 /// A packet's source and destination. Nothing but its version is checked.
 #[inline]
 pub fn addresses(packet: &[u8]) -> Result<(IpAddr, IpAddr), Refusal> {

@@ -1,10 +1,14 @@
 //! The TCP header (RFC 9293).
 
+use std::mem::offset_of;
+use std::net::{IpAddr, SocketAddr};
+
 use zerocopy::network_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::Sum;
-use crate::{Ordinary, Refusal, ipv4};
+use crate::ip::TTL;
+use crate::{Ordinary, Protocol, Refusal, ipv4, ipv6};
 
 const FIN: u8 = 0x01;
 const SYN: u8 = 0x02;
@@ -82,6 +86,42 @@ impl Segment {
     pub fn end(&self) -> u32 {
         let flag = matches!(self.kind, Kind::Syn { .. } | Kind::Fin);
         self.sequence.wrapping_add(u32::from(self.payload_len) + u32::from(flag))
+    }
+
+    /// The packet with which a host that has no such connection answers it (RFC 9293, section 3.10.7.1), given its source and
+    /// destination. An RST gets none.
+    pub fn reset(&self, [sender, receiver]: [SocketAddr; 2]) -> Option<Vec<u8>> {
+        let (sequence, acknowledgement, flags) = match self.acknowledgement {
+            _ if self.kind == Kind::Rst => return None,
+            Some(number) => (number, 0, RST),
+            None => (0, self.end(), RST | ACK),
+        };
+        let mut header = Header {
+            source_port: receiver.port().into(),
+            destination_port: sender.port().into(),
+            sequence: sequence.into(),
+            acknowledgement: acknowledgement.into(),
+            data_offset: (size_of::<Header>() as u8 / 4) << 4,
+            flags,
+            window: U16::ZERO,
+            checksum: [0; 2],
+            urgent_pointer: U16::ZERO,
+        };
+        match (receiver.ip(), sender.ip()) {
+            (IpAddr::V4(from), IpAddr::V4(to)) => {
+                let len = size_of::<ipv4::Header>() + size_of::<Header>();
+                let mut ip = ipv4::Header::new(from, to, Protocol::Tcp, TTL, len as u16);
+                ip.seal();
+                let pseudo_header = ipv4::pseudo_header(from, to, Protocol::Tcp, size_of::<Header>());
+                header.checksum = (pseudo_header + Sum::of(header.as_bytes())).checksum();
+                Some([ip.as_bytes(), header.as_bytes()].concat())
+            }
+            (IpAddr::V6(from), IpAddr::V6(to)) => {
+                let checksum_at = offset_of!(Header, checksum);
+                Some(ipv6::packet([from, to], TTL, Protocol::Tcp as u8, header.as_bytes(), checksum_at))
+            }
+            _ => None,
+        }
     }
 }
 

@@ -147,6 +147,7 @@ pub enum Situation {
     TcpDataPassedAfterTakeover,
     ForgedFragmentsDroppedAfterTakeover,
     IcmpErrorMadeAboutTcp,
+    ResetMade,
     IcmpErrorAboutTcpForwardedAfterTakeover,
     TcpHairpinInFragments,
     BacklogFull,

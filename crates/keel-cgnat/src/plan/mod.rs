@@ -46,6 +46,13 @@ pub(crate) const WITH_REALMS: &str = " (with `wire.inside.realms`)";
 /// The longest policy, with the addresses that have been added and retired. What etcd takes beyond that is for the released ones.
 const MOST_BYTES_GROWN: usize = 740_000;
 
+/// What a policy of format 15 cannot have.
+const NEW_IN_FORMAT_16: &[&str] = &[
+    "subscribers.max_sessions",
+    r#"firewall.rules.action = "reject""#,
+    r#"subscribers.classes.rules.action = "reject""#,
+];
+
 /// The functions' plan, and the settings of one node's log and routes.
 pub struct NodePlan {
     pub plan: Arc<Plan>,
@@ -103,11 +110,6 @@ impl function::Plan for NodePlan {
         fixed
     }
 
-    fn new_settings(&self) -> Vec<(String, keel_state::Format)> {
-        let since_16 = ["subscribers.max_sessions"];
-        since_16.map(|name| (name.to_owned(), keel_state::Format::of_runtime(16))).into()
-    }
-
     fn records_per_shard(&self) -> usize {
         self.plan.records_per_shard()
     }
@@ -144,6 +146,10 @@ impl function::Plan for NodePlan {
             }
         }
         Ok(sections)
+    }
+
+    fn new_settings(&self) -> Vec<(String, Format)> {
+        NEW_IN_FORMAT_16.iter().map(|&it| (it.to_owned(), Format::of_runtime(16))).collect()
     }
 
     fn policy_with_rest(&self, rest: Duration) -> Policy {

@@ -150,7 +150,7 @@ pub enum Outcome {
         counter: String,
         /// What that means.
         reason: String,
-        /// Its sender is told by an ICMP error, unless it has had too many.
+        /// Its sender is told by an ICMP error or an RST, unless it has had too many.
         icmp_error: bool,
     },
 }
@@ -282,7 +282,7 @@ impl<L: Layout> Middlebox<L> {
             firewall: firewall.map(|_| FirewallVerdict {
                 rule: rule.map(|(_, at)| at),
                 class: rule.and_then(|(class, _)| class).map(str::to_owned),
-                accepts: fate != Err(DropReason::Rule),
+                accepts: !matches!(fate, Err(DropReason::Rule | DropReason::Rejected)),
             }),
             room,
             outcome: outcome(state, fate, leaves_with, port_is_drawn),

@@ -42,6 +42,9 @@ impl<L: Layout> Middlebox<L> {
         if parsed.side == Side::Outside && matches!(reason, DropReason::NoFlow | DropReason::NotInPool) {
             return;
         }
+        if parsed.side == Side::Inside {
+            self.notify(state, parsed, packet, reason);
+        }
         let (subscriber, (_, packet)) =
             (self.whose(state, parsed, packet), self.contents(parsed.side, packet));
         let (Some(subscriber), Ok((source, destination))) = (subscriber, ip::addresses(packet)) else {
@@ -88,7 +91,7 @@ impl<L: Layout> Middlebox<L> {
 }
 
 /// An ordinary packet may have left its payload on another node.
-fn headers<L: Layout>(parsed: &Parsed, packet: &[u8]) -> Option<Headers<L::End>> {
+pub(super) fn headers<L: Layout>(parsed: &Parsed, packet: &[u8]) -> Option<Headers<L::End>> {
     match parsed.path {
         Path::Ordinary(kind) => Some(kind.headers(packet)),
         _ => Headers::read(packet).ok(),

@@ -96,7 +96,7 @@ impl<L: Layout> Middlebox<L> {
         Ok(Allowed { inside, ended })
     }
 
-    /// For a flow that has found no room, for this `reason`. If sleepers have none to give, its subscriber is told.
+    /// For a flow that has found no room, for this `reason`. If neither closed connections nor sleepers have any to give, its subscriber is told.
     #[cold]
     #[inline(never)]
     pub(super) fn open_after_refusal(
@@ -107,6 +107,13 @@ impl<L: Layout> Middlebox<L> {
         reason: DropReason,
         packet: &[u8],
     ) -> Result<(Flow<L>, Place), DropReason> {
+        if side == Side::Inside
+            && self.admit_to_room(state, side, headers, allowed).is_ok()
+            && self.reclaim_port(state, headers, allowed, reason)
+            && let Ok(opened) = self.open_if_there_is_room(state, side, headers, allowed, packet)
+        {
+            return Ok(opened);
+        }
         let opened = match state.has_sleepers() {
             true => self.open_among_sleepers(state, (side, headers), allowed, reason, packet),
             false => Err(reason),

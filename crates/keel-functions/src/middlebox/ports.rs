@@ -119,7 +119,12 @@ impl<L: Layout> Middlebox<L> {
 
     /// Whether a record's port is one that its subscriber could be given now: of the right kind, on the address that it keeps, and in
     /// no forward's block.
-    fn may_have_port_again(&self, state: &State<'_, L>, translation: Translation, record: &Flow<L>) -> bool {
+    pub(super) fn may_have_port_again(
+        &self,
+        state: &State<'_, L>,
+        translation: Translation,
+        record: &Flow<L>,
+    ) -> bool {
         let (occupancy, external) = (state.derived(), record.as_ipv4().external());
         let is_of_kind = record.is_flow() || SharedPort::of(*record).filtering() == translation.filtering;
         is_of_kind

@@ -327,7 +327,8 @@ impl<L: Layout> Middlebox<L> {
         let budget = match complaint {
             Complaint::TooBig(_) if has_flow => Budget::MtuOfFlow,
             Complaint::TooBig(_) => Budget::MtuWithoutFlow,
-            _ => Budget::Other,
+            Complaint::Prohibited | Complaint::ProtocolUnreachable => Budget::Notice,
+            Complaint::TimeExceeded | Complaint::HostUnreachable => Budget::Other,
         };
         let (subscriber, realm) = (self.plan.subscriber_at(inside), Realm::of(inside));
         let path = realm.and_then(|it| self.plan.path_to(it).ok()).unwrap_or(&self.plan.path);

@@ -11,7 +11,7 @@ use super::check::error;
 use super::membership::section_of;
 use super::{Addresses, ClassPlan, Plan, SettingsError, Translation, ipv6};
 use crate::firewall::{Firewall, Opening};
-use crate::{Direction, Filtering, PortSet, Realm, Rule};
+use crate::{Action, Direction, Filtering, PortSet, Realm, Rule};
 
 /// A generated list may have thousands with the same slip.
 const MOST_NAMED: usize = 10;
@@ -192,8 +192,11 @@ fn overruled_by(firewall: &Firewall, rules: &[Rule], rule: &Rule, plan: &Plan) -
     let leaves_ipv6 = plan.has_ipv6() && family.is_none() && earlier.source.or(earlier.destination).is_some();
     let narrows = [(earlier.source, rule.source), (earlier.destination, rule.destination)];
     let leaves_nat64 = plan.joins_families() && narrows.iter().any(|pair| matches!(pair, (Some(_), None)));
-    (earlier.action != rule.action && !leaves_ipv6 && !leaves_nat64 && covers(earlier, rule, any))
-        .then_some(first)
+    ((earlier.action == Action::Accept) != (rule.action == Action::Accept)
+        && !leaves_ipv6
+        && !leaves_nat64
+        && covers(earlier, rule, any))
+    .then_some(first)
 }
 
 /// Within the family that has `any` address.

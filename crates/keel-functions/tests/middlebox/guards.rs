@@ -138,6 +138,10 @@ impl Scene {
             left.extend(outcome.0);
             dropped = dropped.or(outcome.1);
         }
+        if (side, self.form, dropped) == (Inside, Form::Untracked, Some(DropReason::UnsupportedProtocol)) {
+            // A subscriber may be told that SCTP cannot cross.
+            left.retain(|(by, it)| *by == Outside || keel_packet::ip::protocol(it) == Some(SCTP));
+        }
         assert_eq!(left.is_empty(), dropped.is_some(), "{:?}, {:?}: {dropped:?}", self.way, self.form);
         dropped.map_or(Ok(()), Err)?;
         let (left_by, first) = left.remove(0);

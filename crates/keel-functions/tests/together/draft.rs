@@ -259,7 +259,7 @@ fn rule(random: &mut StdRng) -> String {
         ("source_ports", PORTS),
         ("destination_ports", PORTS),
     ];
-    let (action, count) = *[("accept", 0), ("accept", 1), ("drop", 1), ("drop", 2)].choose(random).unwrap();
+    let (action, count) = *[("accept", 0), ("accept", 1), ("drop", 1), ("reject", 2)].choose(random).unwrap();
     let chosen = Vec::from_iter(conditions.choose_multiple(random, count));
     let chosen = chosen.iter().map(|(key, values)| format!(", {key} = {}", values.choose(random).unwrap()));
     format!("{{ action = '{action}'{} }}", String::from_iter(chosen))

@@ -50,6 +50,7 @@ const OCCASIONS: &[&str] = &[
     "new backup",
     "sleep",
     "a sleeper wakes",
+    "told of Some(Rejected)",
     "Quota",
     "RateLimit",
     "TableFull",

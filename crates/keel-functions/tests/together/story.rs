@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use keel_functions::{Outcome, Protocol, Realm};
+use keel_functions::{DropReason, Outcome, Protocol, Realm};
 use keel_state::Format;
 use keel_state::Side::{self, Inside, Outside};
 use rand::prelude::*;
@@ -207,6 +207,15 @@ impl Story {
         let (left, dropped) = self.cluster.rig.outcome(side, &bytes);
         let has_woken = self.cluster.woken() > woken;
         assert!(side == Inside || !has_woken, "a far end has woken a flow");
+        let is_told = left.iter().map(|(by, _)| *by).eq([side]);
+        match (side, dropped) {
+            (Outside, Some(_)) => assert!(left.is_empty(), "the outside is told of a drop"),
+            (Inside, Some(DropReason::Rejected | DropReason::NoFlow)) if is_told => {
+                self.judge.check_notice(packet);
+                self.note(&format!("told of {dropped:?}"));
+            }
+            _ => {}
+        }
         let (exit, fate) = match (dropped, &left[..]) {
             (Some(reason), _) => (side, Err(reason)),
             (None, [(exit, bytes)]) => (*exit, Ok(packet.left_as(bytes, aftr))),

@@ -90,6 +90,12 @@ pub fn check_forwarded(came: &[u8], left: &[u8], sides: &[Side], records: &[Flow
 pub fn check_complaint(came: &[u8], error: &[u8], is_hairpin: bool) {
     assert!(IcmpError::parse(came).is_err(), "an error was answered with an error");
     assert_eq!(ipv4::destination(error), ipv4::source(came));
+    if ipv4::protocol(error) == Some(TCP) {
+        let is_reset = |packet: &[u8]| packet[header_len(packet) + 13] & 4 != 0;
+        assert!(is_reset(error) && !is_reset(came) && !is_hairpin, "it is no RST, or answers one");
+        assert!(Headers::parse(error).is_ok_and(|it| it.tcp_checksum_is_valid(error)));
+        return assert_eq!(ends(error).map(|[to, from]| [from, to]), ends(came));
+    }
     assert_eq!(error.len(), (header_len(error) + ICMP_HEADER + came.len()).min(LONGEST_ERROR));
     let message = &error[header_len(error)..];
     assert_eq!((ipv4::protocol(error), sum(message)), (Some(ICMP), 0));

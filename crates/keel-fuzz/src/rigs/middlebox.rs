@@ -103,12 +103,7 @@ pub fn send(
     packet: &[u8],
     whole: Option<&[u8]>,
 ) -> Option<Vec<u8>> {
-    let counts = |pair: &Pair<Middlebox>| {
-        [
-            pair.owner().events().get(Event::PacketsLooped),
-            pair.owner().function().notes().get(Note::IcmpErrorsSent),
-        ]
-    };
+    let counts = |pair: &Pair<Middlebox>| [pair.owner().events().get(Event::PacketsLooped), answers(pair)];
     if let Some(kind) = Ordinary::of::<SocketAddrV4>(packet) {
         let headers = kind.headers(packet);
         assert_eq!(Headers::parse(packet), Ok(headers), "the two parsers differ");
@@ -160,6 +155,11 @@ pub fn send(
         assert_eq!(after, before, "a dropped packet changed the state");
     }
     forwarded
+}
+
+/// How many ICMP errors and RSTs the owner has made.
+pub fn answers<L: keel_functions::Layout>(pair: &Pair<Middlebox<L>>) -> u64 {
+    [Note::IcmpErrorsSent, Note::ResetsSent].map(|it| pair.owner().function().notes().get(it)).iter().sum()
 }
 
 /// A UDP packet to the server.

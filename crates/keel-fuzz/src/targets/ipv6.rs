@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use etherparse::{Icmpv6Type, NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
-use keel_functions::{Note, Plan, Wide};
+use keel_functions::{Plan, Wide};
 use keel_packet::fragment::Fragment;
 use keel_packet::icmp_error::Complaint;
 use keel_packet::tcp::{Kind, Segment};
@@ -40,10 +40,7 @@ pub fn run(input: &[u8]) {
         let side = if choice & FROM_OUTSIDE != 0 { Side::Outside } else { Side::Inside };
         check_parsers(packet);
         let counts = |pair: &keel_state::testing::Pair<keel_functions::Middlebox<Wide>>| {
-            [
-                pair.owner().events().get(Event::PacketsLooped),
-                pair.owner().function().notes().get(Note::IcmpErrorsSent),
-            ]
+            [pair.owner().events().get(Event::PacketsLooped), middlebox::answers(pair)]
         };
         let (before, counted) = (middlebox::records(&pair), counts(&pair));
         let left = pair.send(side, packet);

@@ -34,18 +34,20 @@ pub fn check_length(policy: &Policy, what: &str) -> Result<()> {
 
 /// Fails if a plan's policy has a setting that some node's program may not know, since the cluster does not use its format yet.
 pub(crate) fn check_format(plan: &dyn Plan, stored: &Contents) -> Result<()> {
-    fn has(value: &Value, path: &str) -> bool {
+    fn has(value: &Value, path: &str, wanted: Option<&str>) -> bool {
         let (key, rest) = path.split_once('.').unwrap_or((path, ""));
         match value {
-            _ if path.is_empty() => true,
-            Value::Array(items) => items.iter().any(|item| has(item, path)),
-            _ => value.get(key).is_some_and(|value| has(value, rest)),
+            _ if path.is_empty() => wanted.is_none_or(|it| value == it.trim_matches('"')),
+            Value::Array(items) => items.iter().any(|item| has(item, path, wanted)),
+            _ => value.get(key).is_some_and(|value| has(value, rest, wanted)),
         }
     }
     let in_use = stored.formats.map_or(plan.formats().oldest, |formats| formats.newest);
     for (setting, _) in plan.new_settings().into_iter().filter(|&(_, since)| !in_use.includes(since)) {
+        let (path, wanted) =
+            setting.split_once(" = ").map_or((&*setting, None), |(path, it)| (path, Some(it)));
         ensure!(
-            !has(&serde_json::to_value(plan.policy())?, &setting),
+            !has(&serde_json::to_value(plan.policy())?, path, wanted),
             "`{setting}` is new in this release, and the cluster still uses format {in_use}; leave it out until you have \
              run `keel upgrade finish`"
         );

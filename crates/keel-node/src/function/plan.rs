@@ -33,7 +33,7 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         Formats::RUNTIME
     }
 
-    /// The settings that the oldest of those lacks, such as `timeouts.sctp_s`, each with the format that brought it. A policy must
+    /// The settings that the oldest of those lacks, such as `timeouts.sctp_s` or `rules.action = "log"`, each with the format that brought it. A policy must
     /// leave such a setting out unless it is set.
     fn new_settings(&self) -> Vec<(String, Format)> {
         Vec::new()

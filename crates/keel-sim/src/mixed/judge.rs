@@ -11,6 +11,7 @@ use keel_state::{Member, ShardTime, Side};
 use super::copies::{self, Subject};
 use super::ends::{ANYONE, Ends, Moment};
 use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of, lacks_payload, mark_of, quoting_id};
+use super::resets::reset_in;
 use super::segment::Kind;
 use super::{Mixed, Use, clat, is_hairpinned, is_subscriber};
 use crate::limits::{inbound_has_its_share, is_query, may_withhold_refresh};
@@ -193,6 +194,9 @@ impl Mixed {
         if leg.judged.replace((now, decision)).is_some() {
             return broken(Promise::FailClosed, format!("{:?} was judged twice", leg.letter));
         }
+        if (leg.from, verdict) == (Side::Inside, Err(DropReason::NoFlow)) {
+            self.resets.allow_for(&leg.letter, now);
+        }
         let (local, remote) = leg.letter.local_and_remote(leg.from);
         let is_datagram = leg.letter.error.is_none();
         let (is_tcp, is_opener) = (leg.letter.is_tcp(), leg.letter.is_opener());
@@ -351,7 +355,9 @@ impl Mixed {
     /// A packet goes to the wire, from its owner or from where it was parked.
     pub fn leave(&mut self, side: Side, bytes: &[u8], scene: &mut Scene<'_>) -> Verdict {
         let bytes = &self.opened(side, bytes)?;
-        let journey = self.journeys.get_mut(usize::from(id_of(bytes)));
+        let seen = if self.is_nat64 { clat::as_nat44(side, bytes) } else { Some(bytes.to_vec()) };
+        let has_id = seen.is_none_or(|it| reset_in(&it).is_none());
+        let journey = self.journeys.get_mut(usize::from(id_of(bytes))).filter(|_| has_id);
         let Some(approved) = journey.and_then(|it| it.parked.take()) else {
             return self.release(side, bytes, false, scene);
         };
@@ -365,6 +371,9 @@ impl Mixed {
         let wrong = |promise, how: &str| broken(promise, format!("node {node} released {how}: {bytes:02x?}"));
         let seen = if self.is_nat64 { clat::as_nat44(side, bytes) } else { Some(bytes.to_vec()) };
         let Some(bytes) = seen.as_deref() else { return wrong(Promise::Survival, "a mistranslated packet") };
+        if let Some(reset) = reset_in(bytes).filter(|_| side == Side::Inside) {
+            return self.resets.release(&reset, scene);
+        }
         let id = id_of(bytes);
         let (Some(piece), Some(Journey { legs, .. })) =
             (Piece::parse(bytes), self.journeys.get_mut(usize::from(id)))

@@ -15,6 +15,7 @@ pub mod letter;
 mod log;
 mod ports;
 pub mod realms;
+mod resets;
 mod segment;
 mod setup;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use self::copies::Copies;
 use self::judge::Journey;
 pub use self::log::{Log, Use};
 use self::ports::Ports;
+use self::resets::Resets;
 #[cfg(test)]
 pub use self::{hosts::SERVER, letter::Letter};
 use crate::setup::Realms;
@@ -49,6 +51,7 @@ pub struct Mixed {
     forwards: [Vec<Forward>; 2],
     /// Of every TCP connection.
     first_number: Option<u32>,
+    resets: Resets,
     pub log: Log,
     /// Whether the subscribers are behind a [`clat`].
     is_nat64: bool,
@@ -66,6 +69,7 @@ impl Mixed {
             ports: [udp, transitory].map(|idle| Ports::new(features, idle, rest)),
             forwards: Default::default(),
             first_number: None,
+            resets: Resets::default(),
             log: Log::new(features.has_collector),
             is_nat64: setup.plan.has_nat64(),
             realms: setup.realms,

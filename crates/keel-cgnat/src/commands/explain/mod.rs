@@ -269,7 +269,7 @@ fn verdict(outcome: &Outcome) -> String {
         Outcome::Dropped { counter, reason, icmp_error } => {
             format!(
                 "dropped, and counted in {counter}. {reason}{}",
-                note(*icmp_error, " Its sender gets an ICMP error.")
+                note(*icmp_error, " Its sender gets an ICMP error or an RST.")
             )
         }
     }

@@ -219,6 +219,13 @@ impl Judge {
         self.addresses.contains(&remote.ip()) || self.terms.is_public_subscriber(remote).is_some()
     }
 
+    /// A subscriber that is told that a packet can never pass must have no flow for it.
+    pub fn check_notice(&self, packet: Packet) {
+        let remote = self.terms.far_end(packet.to).1;
+        let ends = Ends { protocol: packet.protocol, realm: packet.realm, inside: packet.from, remote };
+        assert!(self.live().all(|it| it.ends != ends), "a live flow is reset: {packet:?}");
+    }
+
     /// Judges a packet from inside, or the first half of a hairpin.
     pub fn outbound(&mut self, packet: Packet, fate: Fate, has_woken: bool) {
         let (prefix, remote) = self.terms.far_end(packet.to);

@@ -1,0 +1,87 @@
+//! A subscriber that is short of ports uses those of its closed connections again.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddrV4;
+
+use keel_functions::DropReason::{self, PoolFull, Quota};
+
+use crate::rig::Rig;
+use crate::wire::{SERVER, Tcp, subscriber, with_port};
+
+const FOUR_PORTS: &str = "nat.port_block = 4\n nat.block_limit = 1\n";
+
+fn open(rig: &mut Rig, from: SocketAddrV4, to: SocketAddrV4) -> Result<SocketAddrV4, DropReason> {
+    let external = rig.outbound(&Tcp::syn(100).between(from, to))?;
+    assert_eq!(rig.inbound(&Tcp::syn(500).ack(101).between(to, external)), Ok(from));
+    rig.outbound(&Tcp::at(101).ack(501).between(from, to))
+}
+
+/// All but the last acknowledgement, which is returned.
+fn nearly_close(rig: &mut Rig, from: SocketAddrV4, to: SocketAddrV4) -> Vec<u8> {
+    let external = rig.outbound(&Tcp::fin(101).ack(501).between(from, to)).unwrap();
+    rig.inbound(&Tcp::fin(501).ack(102).between(to, external)).unwrap();
+    Tcp::at(102).ack(502).between(from, to)
+}
+
+/// The `n`th connection of the first subscriber, each to a server of its own.
+fn visit(rig: &mut Rig, n: u16) -> Result<SocketAddrV4, DropReason> {
+    let (from, to) = (subscriber(1, n), with_port(SERVER, n));
+    open(rig, from, to)?;
+    let last = nearly_close(rig, from, to);
+    rig.outbound(&last)
+}
+
+#[test]
+fn any_number_of_connections_can_follow_each_other_and_none_takes_a_live_ones_port() {
+    for kind in
+        ["per-flow'", "endpoint-independent'", "endpoint-independent'\n nat.filtering = 'address-dependent'"]
+    {
+        let mut rig = Rig::new(&format!("{FOUR_PORTS} nat.mapping = '{kind}"));
+        let (kept, mut used) = (open(&mut rig, subscriber(1, 999), SERVER).unwrap(), BTreeSet::new());
+        for n in 1..100 {
+            used.insert(visit(&mut rig, n).unwrap());
+            if n % 10 == 0 {
+                rig.take_over();
+            }
+        }
+        assert_eq!((used.len(), used.contains(&kept)), (3, false));
+        assert_eq!(rig.inbound(&Tcp::at(501).ack(101).between(SERVER, kept)), Ok(subscriber(1, 999)));
+        (0..400).for_each(|_| rig.wait(1.0));
+        assert!(rig.records().iter().all(|it| it.external() == kept), "nothing is left of them");
+    }
+}
+
+#[test]
+fn a_connection_that_was_reset_or_has_not_finished_keeps_its_port() {
+    let mut rig = Rig::new(FOUR_PORTS);
+    (1..=2).for_each(|n| rig.open_and_close(subscriber(1, n)).unwrap());
+    let lasts = [3, 4].map(|n| {
+        open(&mut rig, subscriber(1, n), SERVER).unwrap();
+        nearly_close(&mut rig, subscriber(1, n), SERVER)
+    });
+    assert_eq!(visit(&mut rig, 5), Err(Quota));
+    let freed = rig.outbound(&lasts[1]).unwrap();
+    assert_eq!(open(&mut rig, subscriber(1, 6), SERVER), Err(Quota), "the server may be in TIME-WAIT");
+    assert_eq!(visit(&mut rig, 5), Ok(freed));
+}
+
+#[test]
+fn a_port_that_rests_goes_back_only_to_its_own_subscriber() {
+    let mut rig = Rig::new("nat.port_block = 4\n nat.first_port = 65532");
+    (1..=4).for_each(|n| _ = visit(&mut rig, n).unwrap());
+    (0..250).for_each(|_| rig.wait(1.0));
+    assert!(rig.records().iter().all(|it| it.is_resting()));
+    assert_eq!(open(&mut rig, subscriber(2, 1), SERVER), Err(PoolFull));
+    assert!(visit(&mut rig, 5).is_ok());
+}
+
+#[test]
+fn closed_connections_are_found_among_many_other_flows() {
+    let mut rig = Rig::new("nat.port_block = 128\n nat.block_limit = 1");
+    (1..=128).for_each(|n| _ = visit(&mut rig, n).unwrap());
+    (0..30_000).for_each(|n| _ = rig.open(subscriber(2 + n / 100, n as u16)).unwrap());
+    for n in 129..600 {
+        assert!(visit(&mut rig, n).is_ok());
+        rig.wait(0.002);
+    }
+}
