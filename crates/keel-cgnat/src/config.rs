@@ -15,7 +15,7 @@ use keel_packet::ipv6::LEAST_MTU;
 use keel_seal::KeyRing;
 
 pub use crate::plan::{Bgp, Blackhole, Floods, Radius, RadiusClient};
-use crate::plan::{NodePlan, lacks_of};
+use crate::plan::{NodePlan, lacks_of, layout_table};
 use crate::template::Templates;
 
 /// The sections as they are written.
@@ -47,7 +47,7 @@ impl Sections for NatSections {
         &Site { cluster, wire, hand_off_mtu, folder, .. }: &Site<'_>,
     ) -> Result<Arc<dyn function::Plan>> {
         let Self {
-            subscribers,
+            mut subscribers,
             flows,
             timeouts,
             nat,
@@ -60,6 +60,7 @@ impl Sections for NatSections {
             radius,
         } = self;
         bgp.iter().try_for_each(Bgp::check)?;
+        subscribers.classes.iter_mut().try_for_each(|class| layout_table::read_into(class, folder))?;
         ensure!(
             log.directory.as_ref().is_none_or(|directory| !directory.as_os_str().is_empty()),
             "`log.directory` is empty; name a folder, or leave it out to keep no log"

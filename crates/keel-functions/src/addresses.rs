@@ -64,6 +64,13 @@ impl Addresses {
         self.without(&self.without(others))
     }
 
+    /// The same for one range, in a time that does not grow with the rest.
+    pub fn among(&self, range: AddressRange) -> impl Iterator<Item = AddressRange> {
+        (self.runs_from(range.first())).map_while(move |run| {
+            AddressRange::new(run.first().max(range.first()), run.last().min(range.last()))
+        })
+    }
+
     /// The runs that end at `address` or later.
     fn runs_from(&self, address: Ipv4Addr) -> impl Iterator<Item = &AddressRange> {
         self.runs[self.runs.partition_point(|(run, _)| run.last() < address)..].iter().map(|(run, _)| run)

@@ -26,6 +26,9 @@ const LETS_IN_CALLED: u64 = 1 << 1;
 const LETS_IN_ANYONE: u64 = 1 << 2;
 /// The record's contents are [`Forwarding`].
 const IS_FORWARD: u64 = 1 << 3;
+/// The forward is one port of a range or of 1:1 NAT, and has its record only for its flows. With the next, the outside opened the first.
+const IS_ON_DEMAND: u64 = 1 << 4;
+const IS_FOR_CALLER: u64 = 1 << 5;
 
 contents! {
     /// What a mapping or a permit has.
@@ -151,6 +154,21 @@ impl<L: Layout> ForwardRecord<L> {
     pub fn between(protocol: Protocol, inside: SocketAddrV4, external: SocketAddrV4) -> Self {
         let keys = Flow::aside(Class::Mapping, protocol as u8, [inside, external, external]);
         Self::new(keys, Forwarding { flows: 0, marks: IS_FORWARD, deadline: ShardTime(0), unused: [0; 6] })
+    }
+
+    /// The same record, as one that is made for a flow which `opener` opens.
+    pub fn on_demand(mut self, opener: Side) -> Self {
+        self.contents_mut().marks |= IS_ON_DEMAND | if opener == Side::Outside { IS_FOR_CALLER } else { 0 };
+        self
+    }
+
+    pub fn is_on_demand(&self) -> bool {
+        self.contents().marks & IS_ON_DEMAND != 0
+    }
+
+    /// Whether it counts against the outside's share of the table.
+    pub fn is_for_caller(&self) -> bool {
+        self.contents().marks & IS_FOR_CALLER != 0
     }
 }
 

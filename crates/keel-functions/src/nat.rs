@@ -1,5 +1,7 @@
 //! The NAT: which external address and port a new flow gets, and how its packets are rewritten.
 
+mod deterministic;
+
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_packet::{End, Protocol, Rewrite};
@@ -30,13 +32,19 @@ impl PortChooser {
     pub fn choose(
         &mut self,
         nat: &NatPlan,
-        Translation { pool, block_limit, .. }: Translation,
+        translation @ Translation { pool, block_limit, .. }: Translation,
         shard: ShardId,
         occupancy: &Occupancy,
         subscriber: SubscriberName,
         protocol: Protocol,
     ) -> Result<(SocketAddrV4, bool), DropReason> {
         occupancy.expect_layout(nat, shard);
+        if subscriber.id().ipv4().is_some_and(|it| nat.reserved.may_have(Side::Inside, it))
+            && let Some(chosen) =
+                self.choose_in_layout(nat, translation, occupancy, subscriber.id(), protocol)
+        {
+            return chosen;
+        }
         let seat = Seat::of(subscriber.id(), nat, pool, shard, occupancy).ok_or(DropReason::PoolFull)?;
         let ports = occupancy.ports();
         let own_block = seat.block_with_room(nat, ports, subscriber, protocol);
@@ -46,6 +54,20 @@ impl PortChooser {
         };
         let port = ports.draw_port(seat.place, block, protocol, &mut self.random);
         Ok((SocketAddrV4::new(seat.address, port), own_block.is_none()))
+    }
+
+    /// The same, if a deterministic layout has the subscriber.
+    #[inline(never)]
+    fn choose_in_layout(
+        &mut self,
+        nat: &NatPlan,
+        translation: Translation,
+        occupancy: &Occupancy,
+        subscriber: SubscriberId,
+        protocol: Protocol,
+    ) -> Option<Result<(SocketAddrV4, bool), DropReason>> {
+        let own = nat.reserved.ports_of(subscriber)?;
+        Some(deterministic::choose(nat, translation, occupancy, own, protocol, &mut self.random))
     }
 
     /// A block for a subscriber that has none with room that it may use.
@@ -136,10 +158,8 @@ impl<'a> Seat<'a> {
 
     #[inline(always)]
     fn is_for_forwards(self, nat: &NatPlan, block: u16) -> bool {
-        nat.reserved.may_have(Side::Outside, self.address) && {
-            let first_port = nat.first_port + (usize::from(block) * nat.port_block) as u16;
-            nat.is_for_forwards(SocketAddrV4::new(self.address, first_port))
-        }
+        nat.reserved.may_have(Side::Outside, self.address)
+            && nat.is_for_forwards(SocketAddrV4::new(self.address, nat.first_port_of(block)))
     }
 }
 

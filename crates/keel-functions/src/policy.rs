@@ -12,7 +12,7 @@ use crate::plan::MOST_ADDRESSES_IN_LANES;
 use crate::settings::Pin;
 use crate::{
     AddressRange, Bypass, ClassSettings, Filtering, FirewallSettings, Forward, Ipv6Settings, Mapping,
-    PoolSettings, RealmSettings, Rule, Settings, SubscriberSettings, Timeouts,
+    OneToOne, PoolSettings, RealmSettings, Rule, Settings, SubscriberSettings, Timeouts,
 };
 
 /// One version of those settings, for the whole cluster.
@@ -81,6 +81,8 @@ pub(crate) struct Nat {
     pub bypass: Vec<Bypass>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forwards: Vec<Forward>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub one_to_one: Vec<OneToOne>,
     /// Release 0.1 stored neither, and then those of the node's file hold.
     pub mapping: Option<Mapping>,
     pub filtering: Option<Filtering>,
@@ -151,6 +153,7 @@ impl Policy {
                 port_rest_s: None,
                 bypass: nat.bypass.clone(),
                 forwards: nat.forwards.clone(),
+                one_to_one: nat.one_to_one.clone(),
                 mapping: Some(nat.mapping),
                 filtering: Some(nat.filtering),
                 pools: nat.pools.clone(),
@@ -174,6 +177,7 @@ impl Policy {
         self.nat = Nat { founding_pool: pool, pools, exclude, added, retired, released, ..self.nat };
         self.subscribers.classes.clear();
         self.nat.forwards.clear();
+        self.nat.one_to_one.clear();
         self
     }
 
@@ -221,7 +225,7 @@ impl Policy {
         (settings.nat.block_limit, settings.nat.resting_limit) = (nat.block_limit, nat.resting_limit);
         (settings.nat.bypass, settings.nat.pool) = (nat.bypass, nat.founding_pool);
         (settings.nat.pools, settings.nat.exclude) = (nat.pools, nat.exclude);
-        settings.nat.forwards = nat.forwards;
+        (settings.nat.forwards, settings.nat.one_to_one) = (nat.forwards, nat.one_to_one);
         settings.nat.mapping = nat.mapping.unwrap_or(settings.nat.mapping);
         settings.nat.filtering = nat.filtering.unwrap_or(settings.nat.filtering);
         Settings { timeouts, firewall, ipv6, ..settings }

@@ -194,7 +194,9 @@ impl IcmpError {
         ipv4::edit(&mut packet[message_at + HEADER_LEN..], set_address);
         let address = Sum::change(old.ip().octets(), new.ip().octets());
         let gained = if self.protocol == Protocol::Icmp { Sum::default() } else { address };
-        set_port(&mut packet[payload_at..], self.protocol, end, new.port(), gained);
+        if self.protocol != Protocol::Icmp || self.is_about_request == (end == End::Source) {
+            set_port(&mut packet[payload_at..], self.protocol, end, new.port(), gained);
+        }
         seal(&mut packet[message_at..]);
     }
 }

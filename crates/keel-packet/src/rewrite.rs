@@ -56,13 +56,13 @@ impl<'a> Rewrite<'a> {
         self.set(end, new, hop);
     }
 
-    /// Changes the source address and port. In an ICMP echo, the port is the identifier.
+    /// Changes the source address and port. In an ICMP echo, the port of the end that asks is the identifier, and the other has none.
     #[inline]
     pub fn set_source(&mut self, source: SocketAddrV4) {
         self.set(End::Source, source, Sum::default());
     }
 
-    /// Changes the destination address and port. In an ICMP echo, the port is the identifier.
+    /// Changes the destination address and port. In an ICMP echo, the port of the end that asks is the identifier, and the other has none.
     #[inline]
     pub fn set_destination(&mut self, destination: SocketAddrV4) {
         self.set(End::Destination, destination, Sum::default());
@@ -101,6 +101,9 @@ impl<'a> Rewrite<'a> {
             Protocol::Icmp => {
                 // ICMP has no pseudo-header, so the address does not count.
                 let echo: &mut icmp::Echo = view(self.transport);
+                if echo.is_request() != (end == End::Source) {
+                    return;
+                }
                 echo.checksum = replace(&mut echo.identifier, new.port()).applied_to(echo.checksum);
                 // A reply that is all zeros is valid only with all ones here, and any other with either.
                 if echo.checksum == [0; 2] && new.port() == 0 {

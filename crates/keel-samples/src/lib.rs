@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 pub fn check(name: &str, make: impl Fn(Format) -> String) {
     let Formats { oldest, newest } = Formats::RUNTIME;
     for format in (oldest.runtime..=newest.runtime).map(Format::of_runtime) {
+        sampler::FORMAT.set(format.runtime);
         let file = format!("formats/{format}/{name}.txt");
         let (path, made) =
             (Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(&file), format.scope(|| make(format)));

@@ -1,6 +1,7 @@
 //! Makes values of any type by answering whatever its `Deserialize` asks for. So no test has to list a message's fields, and none
 //! can forget a new one.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use serde::de::value::Error;
@@ -15,6 +16,18 @@ const TURNS: usize = 500;
 /// A type that is written as text is tried with each of these.
 const TEXTS: [&str; 7] =
     ["text", "192.0.2.1", "192.0.2.1:7", "192.0.2.0/24", "2001:db8::1", "2027-01-01T00:00:00Z", "tcp"];
+
+thread_local! {
+    /// The runtime's format that is being sampled.
+    pub(crate) static FORMAT: Cell<u8> = const { Cell::new(u8::MAX) };
+}
+
+/// A variant that serde calls `name@16` came with that format.
+fn is_in_format(variant: &str) -> bool {
+    variant
+        .split_once('@')
+        .is_none_or(|(_, since)| FORMAT.get() >= since.parse().expect("a format follows the @"))
+}
 
 /// Returns values of which each has something that the earlier ones lack, and a line for each part of them.
 pub(crate) fn sample<T: DeserializeOwned>(name: &str, is_json: bool) -> (Vec<T>, Vec<String>) {
@@ -178,7 +191,8 @@ impl<'de> Deserializer<'de> for Sampler<'_> {
         visitor: V,
     ) -> Result<V::Value, Error> {
         let turns = self.seen.turns.entry(self.path.clone()).or_default();
-        let number = std::mem::replace(turns, *turns + 1) % variants.len();
+        let number =
+            std::mem::replace(turns, *turns + 1) % variants.iter().take_while(|it| is_in_format(it)).count();
         visitor.visit_enum(Variant(self.within(&format!(".{}={number}", variants[number])), number as u32))
     }
 }

@@ -36,8 +36,9 @@ pub struct Holding {
 
 impl Holding {
     /// That of an event, with no end.
-    fn of(BlockEvent { subscriber, since_ms, block, .. }: BlockEvent, excerpt: &Excerpt) -> Self {
-        let (since, last_port) = (timestamp(since_ms), excerpt.last_ports[&(since_ms, block.port())]);
+    fn of(BlockEvent { subscriber, since_ms, block, run, .. }: BlockEvent, excerpt: &Excerpt) -> Self {
+        let last_port = run.map_or_else(|| excerpt.last_ports[&(since_ms, block.port())], |it| it.last_port);
+        let since = timestamp(since_ms);
         Self { subscriber, since, until: None, address: *block.ip(), first_port: block.port(), last_port }
     }
 }
@@ -69,17 +70,34 @@ struct Logged {
 impl Answer {
     /// For `times`, in milliseconds since 1970, as asked at `now_ms`.
     pub fn new(excerpt: &Excerpt, times: &RangeInclusive<u64>, now_ms: u64) -> Self {
-        Self::of_block(excerpt, &Passage::find(excerpt, times), times, now_ms)
+        let passage = Passage::find(excerpt, times);
+        if excerpt.events.iter().all(|(event, _)| event.run.is_none()) {
+            return Self::of_block(excerpt, &passage, times, now_ms).0;
+        }
+        // A block in a run may for a while be logged by itself too, for the same subscriber.
+        let judge = |is_of_run: bool| {
+            let mut part = excerpt.clone();
+            part.events.retain(|(event, _)| event.run.is_some() == is_of_run);
+            Self::of_block(&part, &passage, times, now_ms)
+        };
+        match [true, false].map(judge) {
+            [(covered, true), _] | [_, (covered, true)] => covered,
+            [(mut of_runs, _), (of_block, _)] => {
+                of_runs.merge(of_block);
+                of_runs
+            }
+        }
     }
 
     /// The same for events of any number of blocks. It has a gap unless the log also proves that no further block was in use.
     pub fn of_blocks(mut excerpt: Excerpt, times: &RangeInclusive<u64>, now_ms: u64) -> Self {
         let (passage, mut events) = (Passage::find(&excerpt, times), std::mem::take(&mut excerpt.events));
-        let mut all = Self::of_block(&excerpt, &passage, times, now_ms);
-        events.sort_by_key(|(event, _)| event.block);
-        for of_one in events.chunk_by(|one, other| one.0.block == other.0.block) {
+        let (mut all, _) = Self::of_block(&excerpt, &passage, times, now_ms);
+        let place = |(event, _): &(BlockEvent, _)| (event.block, event.run);
+        events.sort_by_key(place);
+        for of_one in events.chunk_by(|one, other| place(one) == place(other)) {
             excerpt.events = of_one.to_vec();
-            all.merge(Self::of_block(&excerpt, &passage, times, now_ms));
+            all.merge(Self::of_block(&excerpt, &passage, times, now_ms).0);
         }
         all
     }
@@ -106,17 +124,19 @@ impl Answer {
         self.gap = self.gap.or(gap);
     }
 
+    /// With whether one holder had the block throughout.
     fn of_block(
         excerpt: &Excerpt,
         passage: &Result<Passage, Gap>,
         times: &RangeInclusive<u64>,
         now_ms: u64,
-    ) -> Self {
-        let answer = match passage {
+    ) -> (Self, bool) {
+        let (answer, is_covered) = match passage {
             Ok(passage) => Self::within(excerpt, passage, times),
-            Err(gap) => Self::unproven(excerpt, times, *gap),
+            Err(gap) => (Self::unproven(excerpt, times, *gap), false),
         };
-        Self { gap: answer.gap.map(|gap| if *times.end() >= now_ms { Gap::Future } else { gap }), ..answer }
+        let gap = answer.gap.map(|gap| if *times.end() >= now_ms { Gap::Future } else { gap });
+        (Self { gap, ..answer }, is_covered)
     }
 
     /// For when it is not known what has become of the calendar since, so that no date can be relied on.
@@ -125,11 +145,11 @@ impl Answer {
         self.gap.get_or_insert(Gap::Calendar);
     }
 
-    fn within(excerpt: &Excerpt, passage: &Passage, times: &RangeInclusive<u64>) -> Self {
+    fn within(excerpt: &Excerpt, passage: &Passage, times: &RangeInclusive<u64>) -> (Self, bool) {
         let (&start, &end, closing) = (passage.dates.start(), passage.dates.end(), passage.closing());
         let events = own_events(excerpt, passage.log_ms);
         if runs_backwards(&events, passage) {
-            return Self::unproven(excerpt, &passage.dates, Gap::Calendar);
+            return (Self::unproven(excerpt, &passage.dates, Gap::Calendar), false);
         }
         let holdings = holdings(&events, excerpt, passage);
         let (mut holders, mut possible_holders, mut is_covered) = (Vec::new(), Vec::new(), false);
@@ -161,7 +181,7 @@ impl Answer {
         if passage.dates != *times && !is_covered && (gap.is_some() || is_disputed) {
             answer.doubt_calendar();
         }
-        answer
+        (answer, is_covered)
     }
 
     /// Names as possible whoever had the block by the events' own dates, which prove nothing.

@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::str::FromStr;
 
-use keel_functions::{Plan, Realm};
+use keel_functions::{Plan, Realm, Run};
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,18 @@ impl Search {
     pub fn shard(self) -> ShardId {
         let (Self::Block(Block { shard, .. }) | Self::Address(shard, _) | Self::Subscriber(shard, _)) = self;
         shard
+    }
+
+    /// The parts of a run that it is for, each of one subscriber.
+    pub(super) fn parts_of(self, run: Run) -> Vec<Run> {
+        match self {
+            Self::Block(Block { address, ports, .. }) if address == run.address() => {
+                Vec::from_iter(run.part_around(ports))
+            }
+            Self::Address(_, address) if address == run.address() => run.each().collect(),
+            Self::Subscriber(_, IpAddr::V4(subscriber)) => Vec::from_iter(run.part_of(subscriber)),
+            _ => Vec::new(),
+        }
     }
 }
 

@@ -174,6 +174,10 @@ fn add(line: Line, excerpt: &mut Excerpt) -> bool {
             excerpt.last_ports.insert((event.since_ms, event.block.port()), last_port);
             serial.into_iter().for_each(|serial| excerpt.note(serial));
         }
+        Line::Run(events, serial) => {
+            excerpt.events.extend(events.into_iter().map(|event| (event, serial)));
+            serial.into_iter().for_each(|serial| excerpt.note(serial));
+        }
         Line::OtherEvent(serial) => serial.into_iter().for_each(|serial| excerpt.note(serial)),
         Line::Checkpoint(checkpoint, shards, cluster) => {
             excerpt.clusters.extend(cluster.map(|cluster| (checkpoint.last.log_ms, cluster)));

@@ -28,7 +28,14 @@ pub fn plan() -> Arc<Plan> {
 pub fn event(number: u64) -> Entry {
     let (time_ms, block) = (LOG_MS + number * 60_000, "198.18.0.1:1024".parse().unwrap());
     let subscriber = [100, 64, 0, 1].into();
-    let event = BlockEvent { time_ms, happening: Happening::Assigned, since_ms: time_ms, subscriber, block };
+    let event = BlockEvent {
+        time_ms,
+        happening: Happening::Assigned,
+        since_ms: time_ms,
+        subscriber,
+        block,
+        run: None,
+    };
     (ShardId(0), LogEntry::Event(event, Serial { log_ms: LOG_MS, number }))
 }
 

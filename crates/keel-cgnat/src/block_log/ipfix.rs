@@ -105,7 +105,12 @@ impl Format for Session {
         let (is_datagram, mut messages) = (self.dialect != Dialect::IpfixStream, Vec::new());
         for run in events.chunk_by(|one, next| Template::of(one) == Template::of(next)) {
             let template = Template::of(&run[0]);
-            let records: Vec<u8> = run.iter().filter_map(|event| self.record(event)).flatten().collect();
+            let records: Vec<u8> = run
+                .iter()
+                .flat_map(|it| it.for_each_subscriber())
+                .filter_map(|it| self.record(&it))
+                .flatten()
+                .collect();
             let most = template
                 .records_in(if is_datagram { LONGEST_DATAGRAM } else { LONGEST_MESSAGE }, self.dialect);
             // The event may be of a policy that has other families than the one that the connection opened with.
@@ -150,7 +155,7 @@ impl Session {
             Happening::Released => 17,
             Happening::Held => return None,
         };
-        let ports = self.plan.logged_block_around(event.block.port())?.map(u16::to_be_bytes);
+        let ports = event.ports(&self.plan)?.map(u16::to_be_bytes);
         let (subscriber, address) = (subscriber_fields(event.subscriber), event.block.ip().octets());
         Some(
             [&event.time_ms.to_be_bytes()[..], &[nat_event], &subscriber, &address, ports.as_flattened()]

@@ -34,9 +34,7 @@ pub(super) fn events(files: &Files, now_ms: u64) -> Result<Vec<BlockEvent>> {
                     newest_in_page_ms = newest_in_page_ms.max(time_ms.unwrap_or(0));
                     let Some((event, last_port, Some(serial))) = event else { continue };
                     let block = [event.block.port(), last_port];
-                    if event.happening != Happening::Held
-                        && files.plan.logged_block_around(block[0]) == Some(block)
-                    {
+                    if event.happening != Happening::Held && event.ports(&files.plan) == Some(block) {
                         entries.insert((event.time_ms, (shard, LogEntry::Event(event, serial))));
                     }
                 }

@@ -5,7 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use anyhow::{Context, Result};
 use jiff::Timestamp;
 use keel_functions::{
-    AddressRange, BlockEvent, Checkpoint, Era, Happening, LogEntry, Plan, Realm, Serial, SubscriberName,
+    AddressRange, BlockEvent, Checkpoint, Era, Extent, Happening, LogEntry, Plan, Realm, Serial,
+    SubscriberName,
 };
 use keel_state::{ShardId, Since};
 use memchr::memmem::Finder;
@@ -17,9 +18,13 @@ use super::{Block, Search, Subject, timestamp};
 /// Of `,"xxh3":"01234567"}`.
 const TRAILER_LEN: usize = 19;
 const CHECKPOINT_START: &[u8] = br#"{"checkpoint""#;
+const RUN_START: &[u8] = br#"{"subscribers""#;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct EventLine {
+    /// Of a run: so many, from the one that the rest of the line is about. It comes first, where a search finds it at once.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "Since::<16>::read")]
+    subscribers: Option<u16>,
     time: Timestamp,
     event: Happening,
     subscriber: SubscriberName,
@@ -37,8 +42,9 @@ pub(super) struct EventLine {
 impl EventLine {
     /// `None` if the plan has no such block.
     pub fn new(plan: &Plan, event: &BlockEvent, serial: Option<Serial>) -> Option<Self> {
-        let [first_port, last_port] = plan.logged_block_around(event.block.port())?;
+        let [first_port, last_port] = event.ports(plan)?;
         Some(Self {
+            subscribers: event.run.map(|it| it.subscribers),
             time: timestamp(event.time_ms),
             event: event.happening,
             subscriber: event.subscriber,
@@ -52,9 +58,10 @@ impl EventLine {
     }
 
     fn event(&self) -> BlockEvent {
-        let &Self { time, event, subscriber, address, first_port, since, .. } = self;
+        let &Self { time, event, subscriber, address, first_port, last_port, since, .. } = self;
+        let run = self.subscribers.map(|subscribers| Extent { last_port, subscribers });
         let block = SocketAddrV4::new(address, first_port);
-        BlockEvent { time_ms: ms(time), happening: event, since_ms: ms(since), subscriber, block }
+        BlockEvent { time_ms: ms(time), happening: event, since_ms: ms(since), subscriber, block, run }
     }
 }
 
@@ -155,6 +162,8 @@ pub(super) fn is_sound(shard: ShardId, line: &[u8]) -> bool {
 pub(super) enum Line {
     /// With its block's last port.
     Event(BlockEvent, u16, Option<Serial>),
+    /// What the event of a run says of each subscriber that is sought.
+    Run(Vec<BlockEvent>, Option<Serial>),
     OtherEvent(Option<Serial>),
     /// With the number of shards and the cluster, if it has those.
     Checkpoint(Checkpoint, Option<u16>, Option<String>),
@@ -198,6 +207,11 @@ impl Reader {
             return Some(self.checkpoint(serde_json::from_slice(line).ok()?));
         }
         let serial = if is_unnumbered { None } else { Some(serial(before)?) };
+        if line.starts_with(RUN_START) {
+            let event = serde_json::from_slice::<EventLine>(line).ok()?.event();
+            let parts = self.search.parts_of(event.run()?);
+            return Some(Line::Run(parts.into_iter().map(|part| event.for_part(part)).collect(), serial));
+        }
         if self.needle.find(line).is_none() {
             return Some(Line::OtherEvent(serial));
         }
@@ -254,7 +268,9 @@ impl BlockFinder {
     /// The log of a line that is a checkpoint, and what to search for if the line tells of the subject. It is without its line feed.
     pub fn read(&self, line: &[u8]) -> (Option<u64>, Option<Search>) {
         let is_checkpoint = line.starts_with(CHECKPOINT_START);
-        if !(is_checkpoint || self.needle.find(line).is_some()) || !is_sound(self.shard, line) {
+        if !(is_checkpoint || line.starts_with(RUN_START) || self.needle.find(line).is_some())
+            || !is_sound(self.shard, line)
+        {
             return (None, None);
         }
         if is_checkpoint {
@@ -276,9 +292,18 @@ impl BlockFinder {
 
     fn by_event(
         &self,
-        &EventLine { subscriber, address, first_port, last_port, .. }: &EventLine,
+        line @ &EventLine { subscriber, address, first_port, last_port, .. }: &EventLine,
     ) -> Option<Search> {
+        let has_part = |search: &Search| line.event().run().is_some_and(|it| !search.parts_of(it).is_empty());
         match self.subject {
+            // A run does not say how large the blocks were.
+            Subject::Port(_) if line.subscribers.is_some() => None,
+            Subject::Address(sought) if line.subscribers.is_some() => {
+                Some(Search::Address(self.shard, sought)).filter(has_part)
+            }
+            Subject::Subscriber(sought) if line.subscribers.is_some() => {
+                Some(Search::Subscriber(self.shard, sought)).filter(has_part)
+            }
             Subject::Port(external) => (first_port..=last_port)
                 .contains(&external.port())
                 .then(|| self.block(address, [first_port, last_port])),

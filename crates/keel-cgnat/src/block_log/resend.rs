@@ -148,7 +148,7 @@ impl<'a> Resending<'a> {
             });
             let mut events = Vec::new();
             for (event, last_port, serial) in found {
-                if plan.logged_block_around(event.block.port()) != Some([event.block.port(), last_port]) {
+                if event.ports(plan) != Some([event.block.port(), last_port]) {
                     self.omissions.insert(format!(
                         "{} has an earlier cluster's blocks, of another size",
                         folder_name(hour)

@@ -218,6 +218,7 @@ mod tests {
             since_ms: time_ms,
             subscriber: subscriber.parse().unwrap(),
             block,
+            run: None,
         }
     }
 
@@ -229,7 +230,9 @@ mod tests {
 
     #[test]
     fn the_longest_event_of_any_subscriber_fits() {
-        for event in ["100.127.255.254", "224.0.0.1", "2001:db8:ffff:ffff::/64"].map(longest) {
+        let run = Some(keel_functions::Extent { last_port: u16::MAX, subscribers: u16::MAX });
+        let of_blocks = ["100.127.255.254", "224.0.0.1", "2001:db8:ffff:ffff::/64"].map(longest);
+        for event in of_blocks.into_iter().chain([BlockEvent { run, ..of_blocks[0] }]) {
             let entry = (ShardId(!0), LogEntry::Event(event, Serial { log_ms: u64::MAX, number: u64::MAX }));
             assert_eq!((read_back(&event), read_back(&entry)), (event, entry));
         }

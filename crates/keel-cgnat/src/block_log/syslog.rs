@@ -118,8 +118,8 @@ impl Format for Syslog {
     }
 
     fn events(&mut self, _: u64, events: &[BlockEvent]) -> Vec<Vec<u8>> {
-        let frame = |event: &BlockEvent| {
-            let line = EventLine::new(&self.plan, event, None)?;
+        let frame = |event: BlockEvent| {
+            let line = EventLine::new(&self.plan, &event, None)?;
             Some(self.frame(
                 INFO,
                 timestamp(event.time_ms),
@@ -128,7 +128,7 @@ impl Format for Syslog {
                 Some(line),
             ))
         };
-        self.writes(events.iter().filter_map(frame))
+        self.writes(events.iter().flat_map(|it| it.for_each_subscriber()).filter_map(frame))
     }
 
     fn flows(&mut self, _: u64, flows: &[OpenedFlow]) -> Vec<Vec<u8>> {

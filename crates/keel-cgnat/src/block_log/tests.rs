@@ -2,6 +2,7 @@
 
 mod calendars;
 mod clusters;
+mod runs;
 mod subjects;
 mod surveys;
 
@@ -73,7 +74,8 @@ impl Story {
             last.number += 1;
             let (subscriber, block) =
                 ([100, 64, 0, host].into(), format!("198.18.0.1:{port}").parse().unwrap());
-            let event = BlockEvent { time_ms, happening, since_ms: story.ms(since), subscriber, block };
+            let event =
+                BlockEvent { time_ms, happening, since_ms: story.ms(since), subscriber, block, run: None };
             story.entries.push(LogEntry::Event(event, last));
         }
         story
@@ -381,7 +383,8 @@ fn write_a_day() {
         let address = [198, 18, 0, rand::random_range(0..217)].into();
         let block = std::net::SocketAddrV4::new(address, 64 * rand::random_range(16..1024));
         let subscriber = [100, 64, rand::random(), rand::random()].into();
-        let event = BlockEvent { time_ms, happening: Assigned, since_ms: time_ms, subscriber, block };
+        let event =
+            BlockEvent { time_ms, happening: Assigned, since_ms: time_ms, subscriber, block, run: None };
         let checkpoint = LogEntry::Checkpoint(Checkpoint { time_ms, last, ..Checkpoint::first(log_ms) });
         let checkpoint = number.is_multiple_of(10 * EVENTS_PER_S).then_some(checkpoint);
         [LogEntry::Event(event, last)].into_iter().chain(checkpoint).map(|entry| (SHARD, entry))

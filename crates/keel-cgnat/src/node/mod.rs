@@ -17,6 +17,7 @@ mod log_host;
 mod log_switch;
 mod questions;
 mod radius;
+mod runs;
 mod status;
 mod walk;
 
@@ -82,6 +83,7 @@ pub fn start_extension<L: Layout>(
     queues.start(&config, me, &host, log_disk.as_ref(), &log_troubles, (courier, inbox))?;
     for worker in (0..host.node.workers()).filter(|_| log.is_some()) {
         tokio::spawn(log_switch::run::<L>(host.node.clone(), worker));
+        tokio::spawn(runs::run::<L>(host.node.clone(), worker));
     }
     tokio::spawn(forwards::run::<L>(host.node.clone()));
     let its_host = host.clone();

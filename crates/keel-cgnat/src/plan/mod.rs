@@ -5,6 +5,7 @@ mod filter;
 mod floods;
 #[cfg(test)]
 mod lane_tests;
+pub(crate) mod layout_table;
 mod radius;
 mod records;
 mod requirements;
@@ -51,6 +52,9 @@ const NEW_IN_FORMAT_16: &[&str] = &[
     "subscribers.max_sessions",
     r#"firewall.rules.action = "reject""#,
     r#"subscribers.classes.rules.action = "reject""#,
+    "subscribers.classes.deterministic",
+    "nat.forwards.ports",
+    "nat.one_to_one",
 ];
 
 /// The functions' plan, and the settings of one node's log and routes.
@@ -253,6 +257,7 @@ impl function::Plan for NodePlan {
         self.plan
             .dead_rules()
             .into_iter()
+            .chain(self.plan.wasteful_layouts())
             .chain(misplaced)
             .chain(is_lossy.then(|| OVER_UDP.to_owned()))
             .chain(lacks_accounts.then(|| NO_ACCOUNTS.to_owned()))

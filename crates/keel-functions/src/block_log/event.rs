@@ -7,20 +7,23 @@ use keel_state::ShardTime;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
+use super::{runs, stored};
 use crate::flow::{Class, Typed, contents};
 use crate::plan::Sinks;
-use crate::{Flow, Layout, SubscriberName, Wide};
+use crate::{Extent, Flow, Layout, Run, SubscriberName, Wide};
 
 pub(super) const NOBODY: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
 /// Of a date or a number, where the record has no room for 64.
 const BITS: u32 = 48;
+/// An event's protocol number is its happening's place here, and for a run that comes after them all.
+const HAPPENINGS: [Happening; 3] = [Happening::Assigned, Happening::Held, Happening::Released];
 
 contents! {
     /// What a block's record has, and an event's. The one becomes the other.
     pub(super) struct Logged {
         /// The [`Sinks`] that its event waits for.
         pub sinks: u16,
-        /// Of a block: the low 48 bits of the skew at its last event.
+        /// Of a block: the low 48 bits of the skew at its last event. The event of a run has its extent here.
         skew_ms: [u16; 3],
         /// When the block was assigned. The event of a flow has here what its keys have displaced.
         pub since_ms: u64,
@@ -82,6 +85,7 @@ pub enum Happening {
 
 /// Something that happened to one block. One that is reported twice is the same in every field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "stored::BlockEvent", into = "stored::BlockEvent")]
 pub struct BlockEvent {
     /// When, in milliseconds since 1970.
     pub time_ms: u64,
@@ -93,6 +97,8 @@ pub struct BlockEvent {
     pub subscriber: SubscriberName,
     /// Its address and its first port.
     pub block: SocketAddrV4,
+    /// If it is about a [`Run`], which begins with that subscriber and that port.
+    pub run: Option<Extent>,
 }
 
 /// An event's place in its shard's log.
@@ -177,9 +183,8 @@ impl LogEntry {
         let (Stamp { log_ms, number, time_ms }, sinks) =
             (record.contents().stamp, record.contents().waits_for());
         let serial = Serial { log_ms, number };
-        let happenings = [Happening::Assigned, Happening::Held, Happening::Released];
         let happening = match record.class() {
-            Class::Event => *happenings.get(usize::from(record.protocol_number()))?,
+            Class::Event => *HAPPENINGS.iter().chain(&HAPPENINGS).nth(record.protocol_number().into())?,
             Class::Block if sinks.0 != 0 => Happening::Held,
             Class::EventCount => return Some((Self::Checkpoint(unpack(&record)), Sinks::DISK)),
             _ => return None,
@@ -197,6 +202,38 @@ impl LogEntry {
 }
 
 impl BlockEvent {
+    pub(super) fn assigned(subscriber: SubscriberName, block: SocketAddrV4, time_ms: u64) -> Self {
+        Self { time_ms, happening: Happening::Assigned, since_ms: time_ms, subscriber, block, run: None }
+    }
+
+    /// The assignment of a run.
+    pub(super) fn of_run(run: Run, time_ms: u64) -> Self {
+        Self::assigned(run.subscriber.into(), run.start, time_ms).for_part(run)
+    }
+
+    /// The run that it is about, if any.
+    pub fn run(&self) -> Option<Run> {
+        let run = Run { subscriber: self.subscriber.id().ipv4()?, start: self.block, extent: self.run? };
+        run.is_sound().then_some(run)
+    }
+
+    /// What it says of a `part` of its run.
+    pub fn for_part(self, part: Run) -> Self {
+        Self { subscriber: part.subscriber.into(), block: part.start, run: Some(part.extent), ..self }
+    }
+
+    /// What it says of each subscriber.
+    pub fn for_each_subscriber(self) -> impl Iterator<Item = Self> {
+        let parts = self.run().into_iter().flat_map(Run::each).map(move |part| self.for_part(part));
+        parts.chain(self.run.is_none().then_some(self))
+    }
+
+    /// The first and the last port of its subscriber. `None` if the plan has no blocks.
+    pub fn ports(&self, plan: &crate::Plan) -> Option<[u16; 2]> {
+        let first = self.block.port();
+        Some(self.run.map_or(plan.nat.as_ref()?.logged_block_around(first), |it| [first, it.last_port]))
+    }
+
     /// The event in a report, and the sinks that have yet to confirm it.
     pub fn from_report(report: &[u8]) -> Option<(Self, Sinks)> {
         let (entry, sinks) = LogEntry::from_report(report)?;
@@ -206,12 +243,17 @@ impl BlockEvent {
     /// The time takes the place of a remote end, which makes it a part of both keys.
     pub(super) fn to_record<L: Layout>(self) -> LogRecord<L> {
         let time = SocketAddrV4::new(Ipv4Addr::from_bits((self.time_ms >> 16) as u32), self.time_ms as u16);
-        self.record(Class::Event, self.happening as u8, time)
+        let number = self.happening as u8 + self.run.map_or(0, |_| HAPPENINGS.len() as u8);
+        let mut record = self.record(Class::Event, number, time);
+        record.contents_mut().skew_ms = self.run.map_or([0; 3], |it| [it.last_port, it.subscribers, 0]);
+        record
     }
 
     /// The record that stands for the block while it is held.
     pub(super) fn to_block<L: Layout>(self) -> LogRecord<L> {
-        self.record(Class::Block, 0, NOBODY)
+        let Some(extent) = self.run else { return self.record(Class::Block, 0, NOBODY) };
+        let remote = runs::remote_for(extent, self.block.port());
+        LogRecord::of(self.record::<L>(Class::Block, runs::RUN, remote).with_inside_port(0))
     }
 
     fn record<L: Layout>(self, class: Class, number: u8, remote: SocketAddrV4) -> LogRecord<L> {
@@ -225,7 +267,13 @@ impl BlockEvent {
 
     pub(super) fn about<L: Layout>(block: &LogRecord<L>, happening: Happening, time_ms: u64) -> Self {
         let (since_ms, subscriber) = (block.contents().since_ms, block.subscriber_name());
-        Self { time_ms, happening, since_ms, subscriber, block: block.as_ipv4().external() }
+        let [last_port, subscribers, _] = block.contents().skew_ms;
+        let run = match block.class() {
+            Class::Block => runs::read(block).map(|(run, _)| run.extent),
+            _ => (usize::from(block.protocol_number()) >= HAPPENINGS.len())
+                .then_some(Extent { last_port, subscribers }),
+        };
+        Self { time_ms, happening, since_ms, subscriber, block: block.as_ipv4().external(), run }
     }
 }
 

@@ -10,6 +10,8 @@
 pub(crate) mod count;
 mod event;
 pub(crate) mod flows;
+pub(crate) mod runs;
+mod stored;
 pub(crate) mod switch;
 
 use std::net::SocketAddrV4;
@@ -53,21 +55,13 @@ pub(crate) fn assign<L: Layout>(
         return Err(DropReason::BacklogFull);
     }
     let count = Count::read(state, now_ms);
-    log_assignment(state, log, now_ms, count, subscriber, block);
+    log_assignment(state, log, count, BlockEvent::assigned(subscriber, block, now_ms));
     Ok(())
 }
 
-fn log_assignment<L: Layout>(
-    state: &mut State<'_, L>,
-    log: &LogPlan,
-    time_ms: u64,
-    mut count: Count,
-    subscriber: SubscriberName,
-    block: SocketAddrV4,
-) {
-    let event = BlockEvent { time_ms, happening: Happening::Assigned, since_ms: time_ms, subscriber, block };
+fn log_assignment<L: Layout>(state: &mut State<'_, L>, log: &LogPlan, mut count: Count, event: BlockEvent) {
     let mut record = event.to_block::<L>();
-    let stamp = count.stamp(&mut record, time_ms, Sinks(0));
+    let stamp = count.stamp(&mut record, event.time_ms, Sinks(0));
     assert!(count.write(state), "the caller has checked for room");
     record.contents_mut().deadline = state.now().after(RENEWAL);
     state.insert(&record).expect("the caller has checked for room");
@@ -90,8 +84,7 @@ pub(crate) fn holder_of<L: Layout>(
         .map(Flow::subscriber_name)
 }
 
-/// Logs that a block is free. The block's record becomes the event. A `held` event that still waits in it takes the room
-/// of the block's last port, whose record the caller has just removed.
+/// Logs that a block is free, unless it is in a run. The caller has just removed the record of its last port.
 pub(crate) fn release<L: Layout>(
     state: &mut State<'_, L>,
     sinks: Sinks,
@@ -99,14 +92,28 @@ pub(crate) fn release<L: Layout>(
     subscriber: SubscriberName,
     block: SocketAddrV4,
 ) {
+    if runs::has_block(state, block) {
+        return;
+    }
     let Some((slot, record)) = LogRecord::find(state, Side::Outside, &block_key(block)) else {
         // It was held when the log began, and has not had its turn in the `switch`.
         let mut count = Count::read(state, now_ms);
         let (since_ms, happening, stamp) = (count.began_ms(), Happening::Released, count.next(now_ms));
         count.write(state);
-        let event = BlockEvent { time_ms: now_ms, happening, since_ms, subscriber, block };
+        let event = BlockEvent { time_ms: now_ms, happening, since_ms, subscriber, block, run: None };
         return publish(state, None, event, stamp, sinks);
     };
+    release_record(state, sinks, now_ms, slot, record);
+}
+
+/// The `record` of a block or a run becomes the event. A `held` event that still waits in it takes one more.
+fn release_record<L: Layout>(
+    state: &mut State<'_, L>,
+    sinks: Sinks,
+    now_ms: u64,
+    slot: Slot,
+    record: LogRecord<L>,
+) {
     if let Some((held, sinks)) = BlockEvent::from_report(report_of(&record)) {
         publish(state, None, held, record.contents().stamp, sinks);
     }

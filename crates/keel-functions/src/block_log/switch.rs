@@ -7,7 +7,7 @@
 use keel_state::{Side, Slot};
 
 use super::count::{self, Count};
-use super::{block_key, log_assignment, room_to_assign};
+use super::{BlockEvent, block_key, log_assignment, room_to_assign, runs};
 use crate::flow::Class;
 use crate::mapping::find;
 use crate::{DropReason, Layout, Plan, State};
@@ -27,7 +27,7 @@ pub(crate) fn tend<L: Layout>(
             if (record.holds_port() || record.is_forward()) && !occupancy.has_remains_of_log() =>
         {
             let (subscriber, block) = (record.subscriber_name(), nat.block_of(record.as_ipv4().external()));
-            if find(state, Side::Outside, &block_key(block)).is_none() {
+            if !runs::has_block(state, block) && find(state, Side::Outside, &block_key(block)).is_none() {
                 // The other half of the backlog is left to new blocks.
                 if 2 * state.derived().backlog() >= log.backlog {
                     return Err(DropReason::BacklogFull);
@@ -36,7 +36,8 @@ pub(crate) fn tend<L: Layout>(
                     return Err(DropReason::TableFull);
                 }
                 let count = Count::read(state, now_ms);
-                log_assignment(state, log, count.began_ms(), count, subscriber, block);
+                let event = BlockEvent::assigned(subscriber, block, count.began_ms());
+                log_assignment(state, log, count, event);
             }
         }
         _ => {}

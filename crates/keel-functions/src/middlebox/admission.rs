@@ -10,7 +10,7 @@ use keel_state::{Side, Slot};
 
 use super::Middlebox;
 use crate::occupancy::FlowCounts;
-use crate::plan::{ClassPlan, NatPlan};
+use crate::plan::{ClassPlan, NatPlan, Translation};
 use crate::rate_limiter::Metered;
 use crate::reserve::Reserve;
 use crate::{DropReason, Filtering, Flow, Layout, Occupancy, State, SubscriberId, former, mapping};
@@ -61,7 +61,7 @@ impl<L: Layout> Middlebox<L> {
                 headers,
                 replaced,
             )?;
-            if replaced.is_none() && !self.inbound_may_keep_port(class, counts, headers.destination) {
+            if replaced.is_none() && !self.inbound_may_keep_port(subscriber, counts, headers.destination) {
                 return Err(DropReason::Quota);
             }
             if ended.is_none() && state.vacancies() == 0 {
@@ -263,10 +263,18 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// Each of a subscriber's flows from outside may keep another of its ports, and `nat.block_limit` may allow it few.
-    fn inbound_may_keep_port(&self, class: &ClassPlan, held: FlowCounts, external: L::End) -> bool {
+    fn inbound_may_keep_port(&self, subscriber: SubscriberId, held: FlowCounts, external: L::End) -> bool {
         let Some((nat, external)) = self.in_pool(external) else { return true };
+        let own_blocks =
+            nat.reserved.ports_of(subscriber).map_or(0, |it| nat.blocks_within(it.ports()).len());
+        let most_ports =
+            |it: Translation| it.most_ports(nat.port_block).saturating_add(own_blocks * nat.port_block);
         nat.is_for_forwards(external)
-            || class.translation.is_none_or(|it| (held.total() as usize) < it.most_ports(nat.port_block) / 2)
+            || self
+                .plan
+                .class_of(subscriber)
+                .translation
+                .is_none_or(|it| (held.total() as usize) < most_ports(it) / 2)
     }
 
     /// Whether a flow from outside may open to `inside`, whose entry and block of ports it would keep in use.

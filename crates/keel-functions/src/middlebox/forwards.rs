@@ -3,6 +3,8 @@
 //! The policy only keeps others from being given the port. The forward has it by a record, a mapping that counts its flows, which is
 //! made as soon as the port is free: by the node, or else by the first flow. So a port changes hands by the same rules as any other,
 //! whichever versions of the policy its shard's owners have.
+//!
+//! A range, and 1:1 NAT, are a forward for each port. Their records are made only *on demand*, by a flow, and end after the last.
 
 use std::net::SocketAddrV4;
 use std::time::Duration;
@@ -11,11 +13,14 @@ use keel_packet::{Headers, Protocol};
 use keel_state::{Side, Slot};
 
 use super::Middlebox;
+use crate::flow::Port;
 use crate::mapping::ForwardRecord;
 use crate::{DropReason, Flow, Forward, ForwardedPort, Layout, State, flow};
 
 /// A forward's record looks this often whether it is still wanted.
 const REVIEW: Duration = Duration::from_secs(5);
+/// A subscriber may have thousands that are on demand, so those look again when their last flow ends.
+const REVIEW_IN_USE: Duration = Duration::from_secs(86_400);
 
 impl<L: Layout> Middlebox<L> {
     /// The forward that the policy has for the subscriber's end of a packet from `side`.
@@ -68,15 +73,31 @@ impl<L: Layout> Middlebox<L> {
         if records.is_none() && !state.derived().admits_subscriber() {
             return Err(DropReason::SubscribersFull);
         }
-        self.join_forward(state, *forward, 0)
+        self.join_forward(state, *forward, Side::Inside, 0)
     }
 
-    /// Counts so many new `flows` of a usable forward. There is then room for their records.
+    /// A new `flow` that is not translated yet, with the port of a usable forward. There is then room for its record.
+    #[inline(never)]
+    pub(super) fn with_forwarded_port(
+        &mut self,
+        state: &mut State<'_, L>,
+        flow: Flow<L>,
+        forward: Forward,
+    ) -> Result<Flow<L>, DropReason> {
+        let flow = flow.with_port(Port::Shared(forward.external));
+        let join =
+            |this: &mut Self, state: &mut State<'_, L>| this.join_forward(state, forward, flow.opener(), 1);
+        if flow.is_tunnel() { self.in_place_of_earlier(state, flow, join) } else { join(self, state) }
+            .map(|()| flow)
+    }
+
+    /// Counts so many new `flows` of a usable forward, which `opener` opens. There is then room for their records.
     #[inline(never)]
     pub(super) fn join_forward(
         &mut self,
         state: &mut State<'_, L>,
-        Forward { protocol, external, inside }: Forward,
+        forward @ Forward { protocol, external, inside, .. }: Forward,
+        opener: Side,
         flows: usize,
     ) -> Result<(), DropReason> {
         let mut record = ForwardRecord::<L>::between(protocol, inside, external);
@@ -87,23 +108,36 @@ impl<L: Layout> Middlebox<L> {
         let (is_new_block, records) =
             (state.derived().is_block_free(external), flows + usize::from(found.is_none()));
         self.account_for_port(state, record.subscriber_name(), external, is_new_block, records)?;
-        let forwarding = record.contents_mut();
-        forwarding.flows = found.map_or(0, |(_, it)| it.contents().flows) + flows as u64;
-        forwarding.deadline = state.now().after(REVIEW);
-        state.put(found.map(|(slot, _)| slot), &record).expect("there is room");
+        match found {
+            Some((_, known)) => *record.contents_mut() = known.contents(),
+            None if !self.lists_alone(forward) => record = record.on_demand(opener),
+            None => {}
+        }
+        record.contents_mut().flows += flows as u64;
+        state.put(found.map(|(slot, _)| slot), &until_review(state, record)).expect("there is room");
         Ok(())
     }
 
     /// Puts off the deadline of a forward's `record`, and returns true, unless neither a flow nor the policy has that any more.
     #[cold]
     pub(super) fn keep_forward(&self, state: &mut State<'_, L>, slot: Slot, record: &Flow<L>) -> bool {
-        let is_wanted =
-            ForwardRecord::of(*record).contents().flows > 0 || self.plan.lists_forward(record.as_ipv4());
+        let (ends, record) = (record.as_ipv4(), ForwardRecord::of(*record));
+        let is_wanted = record.contents().flows > 0
+            || self.lists_alone(Forward::new(ends.protocol(), ends.external(), ends.inside()));
         if is_wanted {
-            state.update(slot, &record.with_deadline(state.now().after(REVIEW)));
+            state.update(slot, &until_review(state, record));
         }
         is_wanted
     }
+
+    fn lists_alone(&self, forward: Forward) -> bool {
+        self.plan.nat.as_ref().is_some_and(|nat| nat.reserved.lists_alone(forward))
+    }
+}
+
+fn until_review<L: Layout>(state: &State<'_, L>, record: ForwardRecord<L>) -> Flow<L> {
+    let waits_for_flows = record.is_on_demand() && record.contents().flows > 0;
+    record.with_deadline(state.now().after(if waits_for_flows { REVIEW_IN_USE } else { REVIEW }))
 }
 
 /// Counts a `flow` that has ended, and that shared the port of a forward.
@@ -112,6 +146,6 @@ pub(super) fn leave<L: Layout>(state: &mut State<'_, L>, flow: &Flow) {
     let sought = ForwardRecord::<L>::between(flow.protocol(), flow.inside(), flow.external());
     if let Some((slot, mut record)) = ForwardRecord::find(state, Side::Outside, &sought) {
         record.contents_mut().flows = record.contents().flows.saturating_sub(1);
-        state.update(slot, &record);
+        state.update(slot, &if record.is_on_demand() { until_review(state, record) } else { *record });
     }
 }

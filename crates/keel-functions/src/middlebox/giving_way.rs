@@ -231,7 +231,7 @@ impl<L: Layout> Middlebox<L> {
             seen += group.len();
             let external = external_in(key);
             let is_whole_block = || {
-                nat.is_some_and(|nat| nat.has(*external.ip()) && !nat.is_for_forwards(external))
+                nat.is_some_and(|nat| nat.has(*external.ip()) && !nat.is_kept_from(None, external))
                     && state.derived().ports_in_block(external) == group.chunk_by(|a, b| a.0 == b.0).count()
             };
             let may_help = match need {

@@ -235,7 +235,7 @@ impl<L: Layout> Middlebox<L> {
                     return Err(DropReason::NoFlow);
                 }
                 if let Some(forward) = self.usable_forward(state, side, headers) {
-                    self.join_forward(state, forward, 0)?;
+                    self.join_forward(state, forward, side, 0)?;
                 }
                 let translated = headers.destination.ipv4().filter(|_| headers.destination != inside);
                 let port = translated.map_or(Port::None, Port::Shared);

@@ -100,7 +100,7 @@ impl<L: Layout> Middlebox<L> {
         let external = record.as_ipv4().external();
         let is_in_the_way = |nat: &crate::plan::NatPlan| {
             !self.plan.lists_forward(record.as_ipv4())
-                && (nat.is_retired(*external.ip()) || nat.is_for_forwards(external))
+                && (nat.is_retired(*external.ip()) || nat.is_kept_from(record.subscriber().ipv4(), external))
         };
         match record.is_flow() {
             true => {

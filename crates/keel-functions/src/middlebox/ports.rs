@@ -118,7 +118,7 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// Whether a record's port is one that its subscriber could be given now: of the right kind, on the address that it keeps, and in
-    /// no forward's block.
+    /// no block that the policy keeps for another use.
     pub(super) fn may_have_port_again(
         &self,
         state: &State<'_, L>,
@@ -128,7 +128,11 @@ impl<L: Layout> Middlebox<L> {
         let (occupancy, external) = (state.derived(), record.as_ipv4().external());
         let is_of_kind = record.is_flow() || SharedPort::of(*record).filtering() == translation.filtering;
         is_of_kind
-            && self.plan.nat.as_ref().is_some_and(|nat| !nat.is_for_forwards(external))
+            && self
+                .plan
+                .nat
+                .as_ref()
+                .is_some_and(|nat| !nat.is_kept_from(record.subscriber().ipv4(), external))
             && occupancy
                 .holding_of(&self.plan, record.subscriber())
                 .is_some_and(|holding| holding.is_on(occupancy.place_of(*external.ip())))
@@ -147,10 +151,7 @@ impl<L: Layout> Middlebox<L> {
         let records = 1 + mapping::RECORDS;
         let (external, filtering, found) = match grant {
             Grant::Inherited | Grant::Untranslated => return Ok(flow),
-            Grant::Forward(forward) => {
-                self.join_forward(state, forward, 1)?;
-                return Ok(flow.with_port(Port::Shared(forward.external)));
-            }
+            Grant::Forward(forward) => return self.with_forwarded_port(state, flow, forward),
             Grant::Own(translation) if protocol.is_tunnel() => {
                 return Ok(flow.with_port(Port::Own(self.take_port_for_tunnel(state, translation, flow)?)));
             }
@@ -206,13 +207,14 @@ impl<L: Layout> Middlebox<L> {
         records: usize,
     ) -> Result<(), DropReason> {
         let nat = self.plan.nat.as_ref().expect("only a NAT has ports");
-        let log = self.plan.log.as_ref().filter(|_| is_new_block);
+        let is_unlogged = is_new_block && !self.is_in_logged_run(state, subscriber, external)?;
+        let log = self.plan.log.as_ref().filter(|_| is_unlogged);
         if state.vacancies() < records + log.map_or(0, |_| block_log::room_to_assign(state)) {
             return Err(DropReason::TableFull);
         }
         if let Some(log) = log {
             block_log::assign(state, log, self.calendar_ms, subscriber, nat.block_of(external))?;
-        } else if is_new_block && state.derived().has_log() {
+        } else if is_unlogged && state.derived().has_log() {
             block_log::count::end(state, self.calendar_ms);
         }
         self.notes.add(Note::BlocksAssigned, is_new_block.into());

@@ -36,20 +36,32 @@ impl<L: Layout> Middlebox<L> {
             subscriber,
             Protocol::Icmp,
         )?;
-        if is_reflected(&tunnel.with_port(Port::Own(external))) {
+        self.in_place_of_earlier(state, tunnel.with_port(Port::Own(external)), |this, state| {
+            this.take_port(state, translation, subscriber, Protocol::Icmp, 1)
+        })
+    }
+
+    /// Has a new `tunnel` `take` its external end, unless another subscriber has that address and far end.
+    pub(super) fn in_place_of_earlier<T>(
+        &mut self,
+        state: &mut State<'_, L>,
+        tunnel: Flow<L>,
+        take: impl FnOnce(&mut Self, &mut State<'_, L>) -> Result<T, DropReason>,
+    ) -> Result<T, DropReason> {
+        let (earlier, address) =
+            (mapping::find(state, Side::Outside, &tunnel), *tunnel.as_ipv4().external().ip());
+        if is_reflected(&tunnel)
+            || earlier.is_some_and(|(_, it)| it.with_inside_port(0).inside() != tunnel.inside())
+            || state.derived().has_anothers_tunnels(tunnel.subscriber(), tunnel.protocol(), address)
+        {
             return Err(DropReason::TunnelTaken);
         }
-        let earlier = mapping::find(state, Side::Outside, &tunnel.with_port(Port::Own(external)));
-        let is_anothers = |it: &Flow<L>| it.with_inside_port(0).inside() != tunnel.inside();
-        if earlier.is_some_and(|(_, it)| is_anothers(&it)) {
-            return Err(DropReason::TunnelTaken);
-        }
-        let external = self.take_port(state, translation, subscriber, Protocol::Icmp, 1)?;
+        let taken = take(self, state)?;
         // The new tunnel keeps others away from now on. One that its packet has found is left to make way as any flow does.
         if let Some((slot, aside)) = earlier.filter(|(_, it)| it.inside() != tunnel.inside()) {
             state.update(slot, &aside.set_aside());
         }
-        Ok(external)
+        Ok(taken)
     }
 
     /// Whether a packet is of a tunnel that `firewall.pass_protocols` lets pass without a flow.

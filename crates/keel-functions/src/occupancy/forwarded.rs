@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use keel_packet::Protocol;
+
 use super::Occupancy;
-use crate::{Flow, Forward, Layout};
+use crate::mapping::ForwardRecord;
+use crate::{Flow, Forward, Layout, SubscriberId};
 
 #[derive(Default)]
 pub(super) struct Forwarded {
@@ -12,6 +15,8 @@ pub(super) struct Forwarded {
     holders: BTreeMap<(SocketAddrV4, u8), (SocketAddrV4, bool)>,
     /// Those ports that are in no block, each with the number of its protocols.
     pub lone_ports: BTreeMap<SocketAddrV4, u32>,
+    /// How many of the records were made for flows from outside.
+    pub for_callers: usize,
 }
 
 /// Who has the port of a forward.
@@ -34,6 +39,9 @@ impl Forwarded {
             true => self.holders.insert(port, (record.inside(), record.is_resting())),
             false => self.holders.remove(&port),
         };
+        if ForwardRecord::of(*record).is_for_caller() {
+            self.for_callers = self.for_callers.strict_add_signed(step as isize);
+        }
         if !record.holds_port() {
             let protocols = self.lone_ports.entry(record.external()).or_default();
             *protocols = protocols.strict_add_signed(step);
@@ -53,7 +61,7 @@ impl Forwarded {
 
 impl Occupancy {
     /// For one of [the shard's](crate::Plan::forwards_in).
-    pub fn port_of(&self, &Forward { protocol, external, inside }: &Forward) -> ForwardedPort {
+    pub fn port_of(&self, &Forward { protocol, external, inside, .. }: &Forward) -> ForwardedPort {
         let holders = &self.forwarded.holders;
         let is_free = match holders.get(&(external, protocol as u8)) {
             Some(&(holder, false)) if holder == inside => return ForwardedPort::Held,
@@ -66,6 +74,17 @@ impl Occupancy {
             },
         };
         if is_free { ForwardedPort::Free } else { ForwardedPort::Taken }
+    }
+
+    /// Whether 1:1 NAT has given another subscriber's tunnels of this `protocol` an `external` address, and they may not have rested.
+    pub(crate) fn has_anothers_tunnels(
+        &self,
+        subscriber: SubscriberId,
+        protocol: Protocol,
+        external: Ipv4Addr,
+    ) -> bool {
+        let holder = self.forwarded.holders.get(&(SocketAddrV4::new(external, 0), protocol as u8));
+        holder.is_some_and(|(inside, _)| Some(*inside.ip()) != subscriber.ipv4())
     }
 
     /// Whether a flow shares the port of a forward, even of one that is no longer in the policy.

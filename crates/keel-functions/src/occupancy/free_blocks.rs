@@ -100,6 +100,31 @@ impl FreeBlocks {
         (start..blocks.end).chain(blocks.start..start).filter(move |&block| self.is_free(address, block))
     }
 
+    /// The taken ones among some of an address's `blocks`, in order.
+    pub fn taken_among(&self, address: usize, blocks: Range<u16>) -> impl Iterator<Item = u16> {
+        self.words_among(address, blocks).flat_map(|(first, word)| {
+            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
+            rests
+                .take_while(|&rest| rest != 0)
+                .map(move |rest| (first + rest.trailing_zeros() as usize) as u16)
+        })
+    }
+
+    /// How many those are.
+    pub fn count_taken_among(&self, address: usize, blocks: Range<u16>) -> usize {
+        self.words_among(address, blocks).map(|(_, word)| word.count_ones() as usize).sum()
+    }
+
+    /// The bits of those `blocks`, each word after the block that its lowest bit is for.
+    fn words_among(&self, address: usize, blocks: Range<u16>) -> impl Iterator<Item = (usize, u64)> {
+        let [from, end] = [blocks.start, blocks.end].map(usize::from);
+        let below = |limit: usize, first: usize| !u64::MAX.unbounded_shl(limit.saturating_sub(first) as u32);
+        (from / WORD..end.div_ceil(WORD)).map(move |at| {
+            let (first, word) = (at * WORD, self.bits[address * self.words_per_address + at]);
+            (first, word & below(end, first) & !below(from, first))
+        })
+    }
+
     pub(super) fn is_free(&self, address: usize, block: u16) -> bool {
         let block = usize::from(block);
         self.bits[address * self.words_per_address + block / WORD] & 1 << (block % WORD) == 0

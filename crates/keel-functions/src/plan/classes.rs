@@ -58,14 +58,19 @@ impl Translation {
         if self.block_limit == u16::MAX { usize::MAX } else { usize::from(self.block_limit) * port_block }
     }
 
-    fn checked(self, section: &str) -> Result<Self, SettingsError> {
+    /// A class that `has_layout` needs no blocks beyond that.
+    fn checked(self, section: &str, has_layout: bool) -> Result<Self, SettingsError> {
         if !self.shares_ports() && self.filtering != Filtering::AddressAndPortDependent {
             let problem =
                 format!("is \"{}\", but each port belongs to one flow", <&str>::from(self.filtering));
             let remedy = format!("set `{section}.mapping` to \"endpoint-independent\" too");
             return Err(error(&format!("{section}.filtering"), problem, remedy));
         }
-        check::count(&format!("{section}.block_limit"), self.block_limit.into(), usize::MAX)?;
+        check::count(
+            &format!("{section}.block_limit"),
+            usize::from(self.block_limit) + usize::from(has_layout),
+            usize::MAX,
+        )?;
         Ok(self)
     }
 }
@@ -100,7 +105,7 @@ impl Classes {
         let usual = &settings.subscribers;
         let default = ClassPlan {
             name: DEFAULT_NAME.to_owned(),
-            translation: pools.map(|_| translation.checked("nat")).transpose()?,
+            translation: pools.map(|_| translation.checked("nat", false)).transpose()?,
             quotas: Quotas::new("subscribers", usual.flow_limit, usual.closed_limit, usual.new_flows_per_s)?,
             logs_flows: check_log_flows("subscribers", usual.log_flows, settings)?,
             timeouts: IdleTimeouts::new("timeouts", &settings.timeouts)?.into(),
@@ -208,6 +213,7 @@ impl Builder<'_> {
             let for_nat = [
                 ("translate", class.translate.filter(|&it| it).map(|it| it.to_string())),
                 ("pool", class.pool.as_ref().map(|it| format!("{it:?}"))),
+                ("deterministic", class.deterministic.first().map(|_| "set".to_owned())),
                 ("mapping", class.mapping.map(|it| format!("{:?}", <&str>::from(it)))),
                 ("filtering", class.filtering.map(|it| format!("{:?}", <&str>::from(it)))),
                 ("block_limit", class.block_limit.map(|it| it.to_string())),
@@ -234,7 +240,9 @@ impl Builder<'_> {
             Mapping::EndpointIndependent => usual.filtering,
         });
         let block_limit = class.block_limit.map_or(usual.block_limit, at_most_all_blocks);
-        Translation { pool, mapping, filtering, block_limit }.checked(section).map(Some)
+        Translation { pool, mapping, filtering, block_limit }
+            .checked(section, !class.deterministic.is_empty())
+            .map(Some)
     }
 
     fn timeouts(&mut self, section: &str, own: &ClassTimeouts) -> Result<Arc<IdleTimeouts>, SettingsError> {

@@ -4,9 +4,9 @@
 //! that is *misplaced* leaves a plan valid, and has no effect. No [step](crate::Policy::steps) leads to such a plan.
 
 use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_state::ShardId;
+use keel_state::{ShardId, Side};
 
 use super::check::error;
 use super::{NatPlan, Plan, SettingsError};
@@ -19,32 +19,51 @@ impl Plan {
     /// Puts the policy's forwards in force, or says what is wrong with the first that is wrong in any cluster.
     pub(super) fn with_forwards(mut self) -> Result<Self, SettingsError> {
         let forwards = self.policy().nat.forwards.clone();
-        let (mut by_port, mut by_block, mut by_subscriber) =
+        let (mut by_end, mut by_block, mut by_subscriber) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (at, &forward) in forwards.iter().enumerate() {
-            let Forward { protocol, external, inside } = forward;
+            let Forward { external, inside, .. } = forward;
             let nat = self.check_ends_of_forward(at, forward)?;
-            let block = nat.block_of(external);
-            let of_port: usize = *by_port.entry((external, protocol as u8)).or_insert(at);
-            let of_block: usize = *by_block.entry(block).or_insert(at);
-            let of_subscriber: usize = *by_subscriber.entry(*inside.ip()).or_insert(at);
-            let clash = |other: usize, why: &str, remedy: &str| {
-                let problem =
-                    format!("is {external}, but `nat.forwards[{other}]` is {}{why}", forwards[other]);
-                Err(error(&format!("nat.forwards[{at}].external"), problem, remedy))
+            let clash = |key: &str, other: usize, why: &str, remedy: &str| {
+                let end = if key == "inside" { inside } else { external };
+                let problem = format!("is {end}, but `nat.forwards[{other}]` is {}{why}", forwards[other]);
+                Err(error(&format!("nat.forwards[{at}].{key}"), problem, remedy))
             };
-            if of_port != at {
-                return clash(of_port, "", "choose another port");
-            } else if forwards[of_block].inside.ip() != inside.ip() {
-                let [first, last] = nat.logged_block_around(external.port());
+            let [of_inside, of_port] =
+                [Side::Inside, Side::Outside].map(|side| overlap(&mut by_end, side, at, forward));
+            if let Some(other) = of_port {
+                return clash("external", other, "", "choose another port");
+            }
+            if let Some(other) = of_inside.filter(|&it| forwards[it].ports.or(forward.ports).is_some()) {
                 return clash(
-                    of_block,
-                    &format!(", and ports {first}-{last} go to one subscriber"),
-                    "choose a port outside those",
+                    "inside",
+                    other,
+                    ", and a range shares its inside ports with no other forward",
+                    "choose other ports",
                 );
-            } else if forwards[of_subscriber].external.ip() != external.ip() {
+            }
+            for [first, last] in blocks_of(nat, forward) {
+                let block = SocketAddrV4::new(*external.ip(), first);
+                let other: usize = *by_block.entry(block).or_insert(at);
+                if forwards[other].inside.ip() != inside.ip() {
+                    let why = format!(", and ports {first}-{last} go to one subscriber");
+                    return clash("external", other, &why, "choose a port outside those");
+                } else if nat.is_laid_out_for_others(Some(*inside.ip()), block) {
+                    let problem = format!(
+                        "is {external}, but a deterministic layout gives some of ports {first}-{last} to others"
+                    );
+                    return Err(error(
+                        &format!("nat.forwards[{at}].external"),
+                        problem,
+                        "choose a port outside those",
+                    ));
+                }
+            }
+            let other: usize = *by_subscriber.entry(*inside.ip()).or_insert(at);
+            if forwards[other].external.ip() != external.ip() {
                 return clash(
-                    of_subscriber,
+                    "external",
+                    other,
                     ", and a subscriber has one external address",
                     "use the same for both",
                 );
@@ -61,7 +80,7 @@ impl Plan {
     fn check_ends_of_forward(
         &self,
         at: usize,
-        Forward { external, inside, .. }: Forward,
+        forward @ Forward { external, inside, .. }: Forward,
     ) -> Result<&NatPlan, SettingsError> {
         let wrong = |key: &str, problem: String, remedy: &str| {
             error(&format!("nat.forwards[{at}].{key}"), problem, remedy)
@@ -80,7 +99,20 @@ impl Plan {
                 "let the outside in with a rule instead",
             ));
         };
-        let (pool, address) = (translation.pool, *external.ip());
+        let (pool, address, highest) = (translation.pool, *external.ip(), external.port().max(inside.port()));
+        if let (Some(ports), None) = (forward.ports, highest.checked_add(forward.further_ports())) {
+            let remedy = format!("lower it to {}", u16::MAX - highest + 1);
+            return Err(wrong("ports", format!("is {ports}, which goes beyond port 65535"), &remedy));
+        }
+        if nat.reserved.whole_address_of(*inside.ip()).is_some() {
+            let problem =
+                format!("is {inside}, and `nat.one_to_one` forwards all that subscriber's ports already");
+            return Err(wrong("inside", problem, "remove the forward"));
+        }
+        if let Some(own) = self.ports_of(*inside.ip()).map(|it| it.address()).filter(|&it| it != address) {
+            let problem = format!("is {external}, but a deterministic layout has {} on {own}", inside.ip());
+            return Err(wrong("external", problem, "use that address"));
+        }
         if !nat.offers(pool, address) || pool == super::PoolId::DEFAULT && !nat.has(address) {
             let problem = format!(
                 "is {external}, but {} has the pool {:?}, which does not give that out",
@@ -131,8 +163,31 @@ impl Plan {
         &self.policy().nat.forwards
     }
 
-    /// Those that are in force in a shard.
+    /// Those of one port that are in force in a shard. A range takes each of its ports only when a flow needs it.
     pub fn forwards_in(&self, shard: ShardId) -> &[Forward] {
         self.nat.as_ref().map_or(&[], |nat| nat.reserved.forwards_in(shard))
     }
+}
+
+/// The ports of forwards, by side, address, protocol and first port: the last port, and the forward's place in the list.
+type Taken = BTreeMap<(usize, Ipv4Addr, u8, u16), (u16, usize)>;
+
+/// An earlier forward that has any of this one's ports on `side`. If there is none, they are noted as `taken`.
+fn overlap(taken: &mut Taken, side: Side, at: usize, forward: Forward) -> Option<usize> {
+    let end = if side == Side::Inside { forward.inside } else { forward.external };
+    let (key, last) = (
+        |port| (side as usize, *end.ip(), forward.protocol as u8, port),
+        end.port() + forward.further_ports(),
+    );
+    let earlier =
+        taken.range(key(0)..=key(last)).next_back().filter(|(_, (its_last, _))| *its_last >= end.port());
+    let earlier = earlier.map(|(_, &(_, other))| other);
+    taken.extend(earlier.is_none().then_some((key(end.port()), (last, at))));
+    earlier
+}
+
+/// The first and the last port of each block that a forward takes.
+fn blocks_of(nat: &NatPlan, forward: Forward) -> impl Iterator<Item = [u16; 2]> {
+    let first = forward.external.port();
+    nat.logged_blocks_around([first, first + forward.further_ports()])
 }

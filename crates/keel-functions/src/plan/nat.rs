@@ -220,14 +220,46 @@ impl NatPlan {
         SocketAddrV4::new(*external.ip(), first)
     }
 
-    pub(super) fn logged_block_around(&self, port: u16) -> [u16; 2] {
+    pub fn logged_block_around(&self, port: u16) -> [u16; 2] {
         self.block_around(port).unwrap_or([port; 2])
+    }
+
+    /// The same for each block that has any of the ports from `first` to `last`.
+    pub fn logged_blocks_around(&self, [first, last]: [u16; 2]) -> impl Iterator<Item = [u16; 2]> {
+        let next = move |&[_, end]: &[u16; 2]| (end < last).then(|| self.logged_block_around(end + 1));
+        std::iter::successors(Some(self.logged_block_around(first)), next)
     }
 
     /// Whether the block of an external port has a forward, so that no other flow may be given a port in it.
     pub fn is_for_forwards(&self, external: SocketAddrV4) -> bool {
         self.reserved.may_have(Side::Outside, *external.ip())
             && self.reserved.forwards_any(*external.ip(), self.logged_block_around(external.port()))
+    }
+
+    /// The same, or a deterministic layout keeps that block from this subscriber.
+    pub fn is_kept_from(&self, subscriber: Option<Ipv4Addr>, external: SocketAddrV4) -> bool {
+        self.reserved.may_have(Side::Outside, *external.ip())
+            && (self.is_for_forwards(external) || self.is_laid_out_for_others(subscriber, external))
+    }
+
+    /// Whether a layout has any of the block of an external port, and does not give all of that to this subscriber.
+    pub fn is_laid_out_for_others(&self, subscriber: Option<Ipv4Addr>, external: SocketAddrV4) -> bool {
+        let block = self.logged_block_around(external.port());
+        let run = self.reserved.layouts().overlapping(*external.ip(), block);
+        run.is_some_and(|run| run.part_around(block).is_none_or(|part| Some(part.subscriber) != subscriber))
+    }
+
+    /// The numbers of the blocks that lie wholly from the `first` port to the `last`.
+    pub fn blocks_within(&self, [first, last]: [u16; 2]) -> Range<u16> {
+        let [from, end] =
+            [usize::from(first), usize::from(last) + 1].map(|it| it.saturating_sub(self.first_port.into()));
+        let from = from.div_ceil(self.port_block);
+        from as u16..(end / self.port_block).max(from) as u16
+    }
+
+    /// The first port of the block with this number.
+    pub fn first_port_of(&self, block: u16) -> u16 {
+        self.first_port + (usize::from(block) * self.port_block) as u16
     }
 
     pub fn block_around(&self, port: u16) -> Option<[u16; 2]> {

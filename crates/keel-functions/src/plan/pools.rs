@@ -8,7 +8,7 @@ use keel_state::ShardId;
 
 use super::check::{self, error};
 use super::range_map::RangeMap;
-use super::{Addresses, SettingsError};
+use super::{Addresses, SettingsError, one_to_one};
 use crate::policy::Nat;
 use crate::{AddressRange, DEFAULT_NAME, PoolSettings};
 
@@ -22,7 +22,7 @@ pub(crate) struct PoolId(u32);
 impl PoolId {
     /// `nat.pool`.
     pub const DEFAULT: Self = Self(0);
-    /// No class has this. It is for the addresses of `nat.exclude`, and those of a pool that has been removed.
+    /// No class has this. It is for the addresses of `nat.exclude` and `nat.one_to_one`, and those of a pool that has been removed.
     const NONE: Self = Self(u32::MAX);
 }
 
@@ -30,7 +30,7 @@ impl PoolId {
 #[derive(Debug)]
 pub(super) struct NamedPool {
     pub name: String,
-    /// Without the excluded ones.
+    /// Without the excluded ones, and those of 1:1 NAT.
     pub addresses: Addresses,
 }
 
@@ -49,6 +49,7 @@ impl Pools {
         check::names("nat.pools", nat.pools.iter().map(|pool| &pool.name[..]))?;
         check_apart(&[], &nat.pools)?;
         let excluded = Addresses::union(nat.exclude.iter().copied());
+        let excluded = Addresses::union([excluded.to_vec(), of_one_to_one(nat)?.to_vec()].concat());
         let mut named = Vec::new();
         for PoolSettings { name, addresses } in &nat.pools {
             let addresses = check::external(&setting_of(name), addresses.clone(), subscribers)?;
@@ -118,6 +119,11 @@ impl Pools {
         self.get(pool).map_or(DEFAULT_NAME, |pool| &pool.name)
     }
 
+    /// Those of one of `nat.pools`.
+    pub(super) fn addresses_of(&self, pool: PoolId) -> &Addresses {
+        &self.get(pool).expect("it is a named one").addresses
+    }
+
     pub(super) fn find(&self, name: &str) -> Option<PoolId> {
         if name == DEFAULT_NAME { Some(PoolId::DEFAULT) } else { find(&self.named, name) }
     }
@@ -133,6 +139,17 @@ impl Pools {
 
 fn find(named: &[NamedPool], name: &str) -> Option<PoolId> {
     named.iter().position(|pool| pool.name == name).map(|at| PoolId(at as u32 + 1))
+}
+
+fn of_one_to_one(nat: &Nat) -> Result<Addresses, SettingsError> {
+    let addresses = Addresses::new(nat.one_to_one.iter().map(|it| it.external)).map_err(|[_, twice]| {
+        error("nat.one_to_one", format!("has {} twice", twice.first()), "give it to one subscriber")
+    })?;
+    if addresses.len() > one_to_one::MOST_ADDRESSES {
+        let remedy = format!("shrink it to {}", one_to_one::MOST_ADDRESSES);
+        return Err(error("nat.one_to_one", format!("has {} addresses", addresses.len()), remedy));
+    }
+    Ok(addresses)
 }
 
 /// What an error calls the list of a pool's addresses.
@@ -152,6 +169,10 @@ pub(super) fn check_file(default: &[AddressRange], nat: &Nat) -> Result<(), Sett
     }
     check::names("nat.pools", nat.pools.iter().map(|pool| &pool.name[..]))?;
     let all = check_apart(default, &nat.pools)?;
+    if let Some(stray) = of_one_to_one(nat)?.without(&all).ranges().next() {
+        let remedy = "list it in `nat.pool` or in one of `nat.pools`";
+        return Err(error("nat.one_to_one", format!("has {stray}, which is in no pool"), remedy));
+    }
     match excluded.without(&all).ranges().next() {
         Some(stray) => {
             Err(error("nat.exclude", format!("has {stray}, which is in no pool"), "correct it, or remove it"))

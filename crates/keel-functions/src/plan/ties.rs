@@ -9,7 +9,7 @@ use keel_state::ShardId;
 
 use super::check::error;
 use super::range_map::RangeMap;
-use super::{Addresses, Plan, SettingsError};
+use super::{Addresses, Plan, SettingsError, deterministic};
 use crate::{AddressRange, Policy};
 
 /// Consecutive subscribers on consecutive addresses, `ratio` on each.
@@ -39,9 +39,13 @@ impl Tie {
 }
 
 impl Policy {
-    /// All that its settings tie. Each address must be in one of its pools, and no ratio may be zero.
+    /// All that its settings tie. What is wrong with those is left out here, and named when the plan is checked.
     pub(super) fn ties(&self) -> Vec<Tie> {
-        Vec::new()
+        let one_to_one = self.nat.one_to_one.iter().filter(|it| it.inside.len() == it.external.len());
+        let one_to_one =
+            one_to_one.map(|it| Tie { subscribers: it.inside, external: it.external.first(), ratio: 1 });
+        let classes = self.subscribers.classes.iter();
+        classes.flat_map(|class| deterministic::ties(class, &self.nat.pools)).chain(one_to_one).collect()
     }
 }
 

@@ -52,7 +52,7 @@ impl Plan {
                 && !flow.is_marked_with_old_filtering()
                 && nat.pools.of(*external.ip()) == translation.pool
                 && nat.reserved.address_of(subscriber).is_none_or(|it| it == *external.ip())
-                && !nat.is_for_forwards(external)
+                && !nat.is_kept_from(subscriber.ipv4(), external)
         };
         flow.shares_port()
             && !flow.is_marked_as_forwarded()

@@ -1,9 +1,11 @@
 //! `[[subscribers.classes]]` and `[[nat.pools]]`, as written. What is not set is left out of a stored policy, which must stay short.
 
+use std::path::PathBuf;
+
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use super::{Filtering, Mapping, PortTimeout, Timeouts};
+use super::{Filtering, Mapping, PortLayout, PortTimeout, Timeouts};
 use crate::{AddressRange, PortSet, Rule, written};
 
 /// The name of `nat.pool`, and of the class of the subscribers that are in no other.
@@ -40,6 +42,12 @@ pub struct ClassSettings {
     /// The name of one of `nat.pools`, in place of `nat.pool`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pool: Option<String>,
+    /// Where each of its subscribers has its ports. `block_limit` then counts only the blocks beyond those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deterministic: Vec<PortLayout>,
+    /// A file with more of that, in CSV. Whoever reads the configuration moves its rows to `deterministic`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deterministic_table: Option<PathBuf>,
     /// In place of `nat.mapping`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mapping: Option<Mapping>,

@@ -2,6 +2,7 @@
 //! [`Plan`](crate::Plan) checks them.
 
 mod classes;
+mod fixed;
 mod forwards;
 mod placement;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 pub use self::classes::{ClassSettings, ClassTimeouts, DEFAULT_NAME, PoolSettings};
+pub use self::fixed::{OneToOne, PortLayout};
 pub use self::forwards::Forward;
 pub(crate) use self::placement::Pin;
 pub use self::placement::Placement;
@@ -216,6 +218,9 @@ pub struct NatSettings {
     /// External ports that always lead to one inside address and port.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub forwards: Vec<Forward>,
+    /// External addresses that each belong to one subscriber.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub one_to_one: Vec<OneToOne>,
     /// Where a cluster that is founded with this file puts addresses and subscribers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub placement: Option<Placement>,
@@ -237,6 +242,7 @@ impl Default for NatSettings {
             filtering: Filtering::AddressAndPortDependent,
             bypass: Vec::new(),
             forwards: Vec::new(),
+            one_to_one: Vec::new(),
             placement: None,
         }
     }

@@ -43,6 +43,7 @@ fn a_block_is_logged_when_it_is_taken_every_hour_and_when_it_is_freed() {
             since_ms: CALENDAR_MS,
             subscriber: (*CLIENT.ip()).into(),
             block,
+            run: None,
         };
         for (seconds, due) in
             [(0.0, Some(Assigned)), (3601.0, Some(Held)), (400.0, None), (121.0, Some(Released))]

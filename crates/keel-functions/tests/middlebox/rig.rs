@@ -178,6 +178,19 @@ impl<L: Layout> Rig<L> {
         ended
     }
 
+    /// Brings the runs in the log into line with the policy, as the node does by itself.
+    pub fn tend_runs(&mut self) {
+        for shard in (0..self.shards).map(ShardId) {
+            let owner = self.pair.owner();
+            for run in owner.store(shard).unwrap().derived().runs_to_tend(owner.function().plan(), shard) {
+                let mut goes_on = true;
+                while goes_on {
+                    self.pair.transact(shard, |function, state| goes_on = function.tend_run(state, run));
+                }
+            }
+        }
+    }
+
     pub fn wait(&mut self, seconds: f64) {
         self.pair.advance(Duration::from_secs_f64(seconds));
     }

@@ -95,8 +95,18 @@ impl Cluster {
             table.records_from(Slot(0)).count() <= last.records_per_shard()
                 && table.derived().usage(&running, shard).subscribers <= last.subscribers_per_shard()
         });
-        let needs_rejudge = !last.has_subscribers_of(&running);
+        let needs_rejudge = !last.has_subscribers_of(&running) || running.moved_subscriber(last).is_some();
         fits.then_some((steps, needs_rejudge))
+    }
+
+    /// Those of some `subscribers` that a plan puts in another shard, where they have a fixed address.
+    pub fn moved_by(
+        &self,
+        next: &Plan,
+        subscribers: impl Iterator<Item = std::net::Ipv4Addr>,
+    ) -> Vec<String> {
+        let is_moved = |&it: &_| self.plan().shard_of_subscriber(it) != next.shard_of_subscriber(it);
+        subscribers.filter(is_moved).map(|it| it.to_string()).collect()
     }
 
     /// The last step's resize is left under way.
@@ -170,8 +180,9 @@ impl Cluster {
         self.rig.pair.functions_mut().for_each(|it| it.set_calendar(now_ms));
     }
 
-    /// Gives the forwards their ports, as a node does every second.
+    /// Gives the forwards their ports and the log its runs, as a node does every second.
     pub fn take_up_forwards(&mut self) {
+        self.rig.tend_runs();
         let plan = self.plan();
         for shard in self.shards() {
             for forward in plan.forwards_in(shard) {

@@ -11,6 +11,15 @@ pub const PORT_BLOCK: u16 = 4;
 pub const SMALL_TABLE: usize = 24;
 pub const LONGEST_TIMEOUT_S: f64 = 305.0;
 pub const FORWARDS: &str = "nat.forwards";
+pub const ONE_TO_ONE: &str = "nat.one_to_one";
+pub const LAYOUT: &str = "0.deterministic";
+const LAYOUTS: &[&str] = &[
+    "",
+    "[{ inside = '100.64.0.0/30', external = '198.18.1.1', first_port = 65024, ports = 10 }]",
+    "[{ inside = '100.64.0.0/30', external = '198.18.1.1', first_port = 65030, ports = 7 }]",
+    "[{ inside = '100.64.0.0/29', external = '198.18.1.1', first_port = 65024, ports = 4 }]",
+    "[{ inside = '100.64.0.0/30', external = '198.18.1.1-198.18.1.2', first_port = 65028, ports = 4 }]",
+];
 const IPV6_PREFIXES: &str = "ipv6.prefixes";
 const PHONES: &str = "{ prefix = '2001:db8:200::/40', subscriber_length = 64 }";
 
@@ -43,7 +52,7 @@ const SHARED: [Dial; 15] = [
     ("timeouts.query_ports", &["", "7000"]),
 ];
 
-const OTHERS: [Dial; 21] = [
+const OTHERS: [Dial; 23] = [
     ("subscribers.prefixes", &["['100.64.0.0/24']", "['100.64.0.0/24', '100.65.0.0/24']"]),
     ("subscribers.max", &["200", "1000"]),
     (
@@ -71,6 +80,17 @@ const OTHERS: [Dial; 21] = [
         ],
     ),
     (FORWARDS, &[]),
+    (
+        ONE_TO_ONE,
+        &[
+            "",
+            "",
+            "[{ external = '198.18.0.3', inside = '100.64.0.1' }]",
+            "[{ external = '198.18.0.3', inside = '100.64.0.2' }]",
+            "[{ external = '198.18.2.1', inside = '100.64.0.1' }]",
+        ],
+    ),
+    (LAYOUT, LAYOUTS),
     ("firewall.enabled", &["", "", "", "false"]),
     ("firewall.pass_protocols", &["", "", "[47]"]),
     ("log.enabled", &["", "", "false"]),
@@ -205,6 +225,10 @@ impl Draft {
             self.values.remove(&key.replace("mapping", "filtering"));
         } else if key.ends_with("closed_limit") && !value.is_empty() {
             self.values.insert(key.replace("closed_limit", "flow_limit"), "2".to_owned());
+        } else if key == LAYOUT && !value.is_empty() {
+            let pools = "[{ name = 'named', addresses = ['198.18.1.1', '198.18.1.2'] }]";
+            let needed = [("0.prefixes", "['100.64.0.0/30']"), ("0.pool", "'named'"), ("nat.pools", pools)];
+            self.values.extend(needed.map(|(key, value)| (key.to_owned(), value.to_owned())));
         } else if key == "log.enabled" && value == "false" {
             self.values.retain(|key, _| !key.ends_with("log_flows"));
         }
@@ -244,7 +268,8 @@ fn forward(externals: &[SocketAddr], random: &mut StdRng) -> String {
     let protocol = ["tcp", "udp"].choose(random).unwrap();
     let inside =
         ["100.64.0.1:5000", "100.64.0.1:5000", "100.64.0.1:500", "100.64.0.2:5000"].choose(random).unwrap();
-    format!("{{ protocol = '{protocol}', external = '{external}', inside = '{inside}' }},\n")
+    let ports = ["", "", ", ports = 1", ", ports = 6"].choose(random).unwrap();
+    format!("{{ protocol = '{protocol}', external = '{external}', inside = '{inside}'{ports} }},\n")
 }
 
 fn rule(random: &mut StdRng) -> String {

@@ -12,7 +12,7 @@ use keel_state::Side::{self, Inside, Outside};
 use rand::prelude::*;
 
 use crate::cluster::Cluster;
-use crate::draft::{self, Draft, FORWARDS, SMALL_TABLE};
+use crate::draft::{self, Draft, FORWARDS, LAYOUT, ONE_TO_ONE, SMALL_TABLE};
 use crate::judge::{Fate, Flow, Judge, Port, State};
 use crate::packet::{Packet, Segment, Step, embedded, has_ports, is_tunnel};
 use crate::rig::settings;
@@ -34,7 +34,7 @@ const HOSTS: [&[(&str, &str)]; 5] = [
 const IPV4_GROUPS: usize = 3;
 /// For each group, the settings that decide most about its flows.
 const WEIGHTY: [&[&str]; 5] = [
-    &[FORWARDS],
+    &[FORWARDS, LAYOUT, ONE_TO_ONE],
     &[FORWARDS, "nat.bypass", "0.translate", "0.pool", "0.prefixes", "subscribers.prefixes"],
     &["subscribers.realms", "2.pool", "2.prefixes"],
     &["ipv6.nat64", "ipv6.prefixes", "1.translate", "1.pool"],
@@ -328,7 +328,9 @@ impl Story {
 
     /// The external ends of flows, ended ones too, and of forwards.
     fn externals(&self, is_chosen: impl Fn(&Flow) -> bool) -> Vec<SocketAddr> {
-        let forwards = self.judge.terms.settings.nat.forwards.iter().map(|it| it.external.into());
+        let whole =
+            self.judge.terms.settings.nat.one_to_one.iter().map(|it| (it.external.first(), 500).into());
+        let forwards = self.judge.terms.forwards.iter().map(|it| it.external.into()).chain(whole);
         self.judge.flows.iter().filter(|it| is_chosen(it)).map(|it| it.external).chain(forwards).collect()
     }
 
@@ -340,8 +342,11 @@ impl Story {
         let mut ends = Ends { protocol, realm, inside, remote: self.any_server() };
         match self.random.random_range(0..10) {
             0 => self.open(Outside, ends, inside),
-            1..4 if !self.judge.terms.settings.nat.forwards.is_empty() => {
-                let forward = *self.judge.terms.settings.nat.forwards.choose(&mut self.random).unwrap();
+            1..3 if let Some(address) = self.judge.terms.whole_address(&ends) => {
+                self.open(Outside, ends, (address, inside.port()).into());
+            }
+            1..4 if !self.judge.terms.forwards.is_empty() => {
+                let forward = *self.judge.terms.forwards.choose(&mut self.random).unwrap();
                 self.open(Outside, Ends { protocol: forward.protocol, ..ends }, forward.external.into());
             }
             4 => {
@@ -414,6 +419,13 @@ impl Story {
             Vec::from_iter(draft::keys().into_iter().filter(|it| draft.get(it) != self.draft.get(it)));
         let settings = settings(&draft.text());
         let Some((steps, needs_rejudge)) = self.cluster.steps_to(settings.clone()) else { return false };
+        let hosts = HOSTS[..2].concat().into_iter().map(|(_, address)| address.parse().unwrap());
+        let moved = self.cluster.moved_by(steps.last().unwrap(), hosts);
+        if !moved.is_empty() {
+            self.note("a subscriber follows its address");
+            // Those that are not translated only expire.
+            self.kill(|it| moved.contains(&it.subscriber) && it.port == Port::Untranslated);
+        }
         for key in changed {
             self.say(format_args!("keel apply: {key} = {}", draft.get(&key)));
             self.judge.occasions.insert(key);
@@ -429,7 +441,7 @@ impl Story {
         self.judge.apply(Terms::new(settings));
         self.tend_log();
         if needs_rejudge || self.random.random_bool(0.2) {
-            let (ended, forbidden) = (self.cluster.rig.rejudge(), self.judge.rejudge());
+            let (ended, forbidden) = (self.cluster.rig.rejudge(), self.judge.rejudge(&moved));
             self.note(if forbidden > 0 { "--rejudge ends flows" } else { "--rejudge" });
             self.read_log();
             self.finish_ending();
@@ -519,7 +531,8 @@ impl Story {
     fn fall_silent(&mut self) {
         self.wait();
         let mut draft = self.draft.clone();
-        draft.remove(FORWARDS);
+        // A subscriber that loses its fixed address may go to a shard in which a small pool has none.
+        [FORWARDS, LAYOUT, ONE_TO_ONE, "0.pool"].into_iter().for_each(|it| draft.remove(it));
         assert!(self.apply(draft), "forwards cannot be removed");
         // An address's counters of identifications belong to no flow, and last for a timeout of their own.
         let last = self.cluster.now() + draft::LONGEST_TIMEOUT_S;

@@ -1,6 +1,7 @@
 //! What the manual says that a file's settings mean, whatever flows there are.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
+use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
 use keel_functions::{
@@ -52,6 +53,7 @@ impl Ends {
 /// A class, with whatever it leaves out filled in (classes.md).
 pub struct Class {
     pub translates: bool,
+    is_deterministic: bool,
     pub pool: Vec<AddressRange>,
     /// The filtering of its new ports, if flows share those.
     pub sharing: Option<Filtering>,
@@ -72,6 +74,7 @@ impl Class {
         let closed_limit = own.closed_limit.or(own.flow_limit.map(|it| 4 * it)).or(subscribers.closed_limit);
         Self {
             translates: own.translate.unwrap_or(true),
+            is_deterministic: !own.deterministic.is_empty(),
             pool: named.map_or(&nat.pool, |it| &it.addresses).clone(),
             sharing: (own.mapping.unwrap_or(nat.mapping) == Mapping::EndpointIndependent)
                 .then_some(own.filtering.unwrap_or(nat.filtering)),
@@ -90,6 +93,8 @@ pub struct Terms {
     pub settings: Settings,
     /// The last is the default.
     classes: Vec<Class>,
+    /// `nat.forwards`, with each port of a range by itself.
+    pub forwards: Vec<Forward>,
 }
 
 fn is_within(prefixes: &[impl Into<IpNet> + Copy], address: IpAddr) -> bool {
@@ -110,7 +115,62 @@ impl Terms {
         let default = toml::from_str("name = ''\nprefixes = []").unwrap();
         let classes =
             settings.subscribers.classes.iter().chain([&default]).map(|it| Class::new(it, &settings));
-        Self { classes: classes.collect(), settings }
+        let each_port = |it: &Forward| {
+            let (it, ports) = (*it, it.ports.map_or(1, u16::from));
+            let later = |end: SocketAddrV4, by| SocketAddrV4::new(*end.ip(), end.port() + by);
+            (0..ports).map(move |by| Forward::new(it.protocol, later(it.external, by), later(it.inside, by)))
+        };
+        let forwards = settings.nat.forwards.iter().flat_map(each_port).collect();
+        Self { classes: classes.collect(), forwards, settings }
+    }
+
+    /// The forward that has this end on one `side`. In 1:1 NAT each has one (one-to-one.md). No draft has a range of addresses there.
+    pub fn forward_at(&self, side: Side, protocol: Protocol, end: SocketAddr) -> Option<Forward> {
+        let of_whole = self.settings.nat.one_to_one.iter().map(|it| {
+            let [external, inside] =
+                [it.external, it.inside].map(|it| SocketAddrV4::new(it.first(), end.port()));
+            Forward::new(protocol, external, inside)
+        });
+        let its_end = |it: &Forward| if side == Side::Inside { it.inside } else { it.external };
+        self.forwards
+            .iter()
+            .copied()
+            .chain(of_whole)
+            .find(|it| (it.protocol, its_end(it).into()) == (protocol, end))
+    }
+
+    /// The address that a subscriber has by 1:1 NAT.
+    pub fn whole_address(&self, ends: &Ends) -> Option<IpAddr> {
+        let own = self.settings.nat.one_to_one.iter().find(|it| is_among(&[it.inside], ends.inside.ip()));
+        own.filter(|_| ends.realm.is_none()).map(|it| it.external.first().into())
+    }
+
+    pub fn is_given_whole(&self, address: IpAddr) -> bool {
+        self.settings.nat.one_to_one.iter().any(|it| is_among(&[it.external], address))
+    }
+
+    /// Each subscriber that a deterministic layout has a place for, with its address and its ports (deterministic.md).
+    pub fn places(&self) -> Vec<(IpAddr, IpAddr, RangeInclusive<u16>)> {
+        let mut places = Vec::new();
+        for layout in self.settings.subscribers.classes.iter().flat_map(|it| &it.deterministic) {
+            let [inside, external] =
+                [layout.inside, layout.external].map(|it| Vec::from_iter(it.first()..=it.last()));
+            let (ratio, ports) = (inside.len().div_ceil(external.len()), layout.ports.unwrap() as u16);
+            for (at, subscriber) in inside.into_iter().enumerate() {
+                let first = layout.first_port.unwrap() + (at % ratio) as u16 * ports;
+                places.push((subscriber.into(), external[at / ratio].into(), first..=first + ports - 1));
+            }
+        }
+        places
+    }
+
+    /// The address and the ports of a subscriber whose class has such a layout.
+    pub fn place_of(&self, ends: &Ends) -> Option<(IpAddr, RangeInclusive<u16>)> {
+        let own = self
+            .places()
+            .into_iter()
+            .find(|it| it.0 == ends.inside.ip() && self.class(ends).is_deterministic);
+        own.map(|(_, address, ports)| (address, ports))
     }
 
     pub fn class(&self, ends: &Ends) -> &Class {

@@ -18,9 +18,9 @@ const NEW_POOL: &str = "nat.pool=['198.18.1.0/26']";
 const NO_MAIL: &str = "firewall.rules=[{action='drop', destination_ports='25'}]";
 
 /// Applies a node's file with these changes.
-pub fn apply(lab: &TestLab, settings: &[&str], flag: &str) -> Result<String> {
+pub fn apply(lab: &TestLab, settings: &[&str], flags: &str) -> Result<String> {
     let file = lab.changed_config(0, settings, "wanted.toml")?;
-    lab.keel(&["apply", &file.display().to_string(), flag])
+    lab.keel(&Vec::from_iter(["apply", &file.display().to_string()].into_iter().chain(flags.split(' '))))
 }
 
 #[test]

@@ -146,7 +146,7 @@ fn is_lack_of_room(reason: DropReason) -> bool {
 
 /// The record that holds a forward's port has its external end as its remote one too.
 fn has_port_of_removed_forward(flow: &Flow, records: &[Flow], listed: &[Vec<Forward>]) -> bool {
-    let forward = Forward { protocol: flow.protocol(), external: flow.external(), inside: flow.inside() };
+    let forward = Forward::new(flow.protocol(), flow.external(), flow.inside());
     let holds_it = |it: &Flow| {
         !it.is_flow()
             && !it.is_resting()

@@ -26,6 +26,7 @@ impl Setup {
                 random.random_range(65_520..=u16::MAX)
             };
             let fresh = Forward {
+                ports: None,
                 protocol: if random.random_bool(features.tcp_share) { Protocol::Tcp } else { Protocol::Udp },
                 external: SocketAddrV4::new(address, port),
                 inside: SocketAddrV4::new(subscriber, random.random_range(2000..2003)),

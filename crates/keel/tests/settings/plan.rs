@@ -73,6 +73,30 @@ fn realms() -> Table {
     }
 }
 
+/// The same for subscribers that have fixed ports.
+fn fixed_ports() -> Table {
+    let settings = r#"
+        nat.pools = [{ name = "old", addresses = ["198.18.8.0/29"] }, { name = "static", addresses = ["198.18.9.0"] }]
+        nat.one_to_one = [{ external = "198.18.9.0/32", inside = "100.64.9.1/32" }]
+        nat.forwards = [{ protocol = "udp", external = "198.18.8.0:53", inside = "100.64.0.0:5353", ports = 9 }]
+        subscribers.classes = [{
+            name = "old", prefixes = ["100.64.0.0/26"], pool = "old",
+            deterministic = [{ inside = "100.64.0.0/26", external = "198.18.8.0/29", subscribers_per_address = 16, first_port = 2048, ports = 512 }]
+        }]"#;
+    settings.parse().unwrap()
+}
+
+#[test]
+fn fixed_ports_are_shown_as_they_were_applied() {
+    let (running, wanted) = (plan_of(Table::new()), plan_of(fixed_ports()));
+    let stored = serde_json::to_string(&Policy::steps(&running, &wanted).unwrap().pop()).unwrap();
+    let applied = running.with_policy(&serde_json::from_str(&stored).unwrap()).unwrap();
+    let shown = Value::try_from(applied.settings()).unwrap();
+    for (section, key) in [("nat", "one_to_one"), ("nat", "forwards"), ("subscribers", "classes")] {
+        assert_eq!(shown[section][key], fixed_ports()[section][key]);
+    }
+}
+
 /// What only the founding of a cluster reads.
 fn placed() -> Table {
     toml! {
@@ -131,7 +155,8 @@ fn plan_of(changes: Table) -> Arc<Plan> {
 
 #[test]
 fn these_tests_leave_out_no_setting_of_the_network_functions() {
-    let files = [merged(merged(lasting(), policy()), ipv6_policy()), realms(), placed()].map(Value::from);
+    let files = [merged(merged(lasting(), policy()), ipv6_policy()), realms(), fixed_ports(), placed()]
+        .map(Value::from);
     for setting in every_setting() {
         let is_the_nodes = [
             "based_on_version",
@@ -151,7 +176,12 @@ fn these_tests_leave_out_no_setting_of_the_network_functions() {
         });
         // To turn a function off would hide its other settings. The lab runs each function alone.
         let is_a_switch = setting.ends_with(".enabled");
-        assert!(value.is_some() || is_the_nodes || is_a_switch, "add {setting} to `lasting` or to `policy`");
+        // No plan has the name of a file that was read into another setting.
+        let is_a_file = setting.ends_with(".deterministic_table");
+        assert!(
+            value.is_some() || is_the_nodes || is_a_switch || is_a_file,
+            "add {setting} to `lasting` or to `policy`"
+        );
     }
 }
 

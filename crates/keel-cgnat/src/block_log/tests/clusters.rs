@@ -42,7 +42,8 @@ fn log(plan: &Plan, shards: u16, minute: u64, host: u8) -> Vec<(ShardId, LogEntr
                     if is_asked_about { *external.ip() } else { plan.addresses_of(shard)[0].first() };
                 let block = SocketAddrV4::new(address, plan.block_around(port).unwrap()[0]);
                 let (happening, subscriber) = (Happening::Assigned, [100, 64, 0, host].into());
-                let event = BlockEvent { time_ms, happening, since_ms: time_ms, subscriber, block };
+                let event =
+                    BlockEvent { time_ms, happening, since_ms: time_ms, subscriber, block, run: None };
                 entries.push((shard, LogEntry::Event(event, last)));
             }
         }

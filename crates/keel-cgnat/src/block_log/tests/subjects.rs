@@ -4,7 +4,11 @@ use super::*;
 use crate::block_log::{Archive, Subject};
 
 /// Each holder's host and first port, and the gap.
-fn ask(story: &Story, subject: Subject, minutes: RangeInclusive<u64>) -> (Vec<(u8, u16)>, Option<Gap>) {
+pub(super) fn ask(
+    story: &Story,
+    subject: Subject,
+    minutes: RangeInclusive<u64>,
+) -> (Vec<(u8, u16)>, Option<Gap>) {
     let archive = Archive::open(std::slice::from_ref(&story.root)).unwrap();
     let times = story.ms(*minutes.start())..=story.ms(*minutes.end());
     let Answer { holders, gap, .. } = match subject {

@@ -37,7 +37,8 @@ fn store(folder: &Scratch, shards: u16, minutes: Range<u64>, holdings: &[(u16, R
             {
                 let happening = if minute == held.start { Assigned } else { Released };
                 last.number += 1;
-                let event = BlockEvent { time_ms, happening, since_ms: ms(held.start), subscriber, block };
+                let event =
+                    BlockEvent { time_ms, happening, since_ms: ms(held.start), subscriber, block, run: None };
                 entries.push((shard, LogEntry::Event(event, last)));
             }
         }

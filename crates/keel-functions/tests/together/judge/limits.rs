@@ -53,6 +53,7 @@ impl Judge {
         let (class, subscriber) = (self.terms.class(ends), self.terms.subscriber(ends).unwrap());
         let [live, closed] = self.counts(&subscriber, side, None);
         match (reason, side) {
+            (DropReason::Quota | DropReason::PoolFull, Inside) if self.may_wait_for_port(ends) => true,
             (DropReason::Quota, Inside) => {
                 live >= class.flow_limit
                     || class.block_limit.is_some_and(|it| self.most_blocks_of(&subscriber) >= it)
@@ -68,7 +69,7 @@ impl Judge {
             }
             (DropReason::TableFull, _) | (DropReason::InboundShare, Outside) => self.has_small_table(),
             (DropReason::BacklogFull, _) => self.log.is_switching,
-            (DropReason::TunnelTaken, Inside) => self.may_be_taken(ends),
+            (DropReason::TunnelTaken, _) => self.may_be_taken(ends),
             _ => false,
         }
     }

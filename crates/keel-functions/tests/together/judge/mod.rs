@@ -157,9 +157,9 @@ impl Judge {
         self.fault.iter_mut().for_each(|it| it.has_same_timeouts &= is_same);
     }
 
-    /// Ends the flows that the policy would not let open, and returns how many.
-    pub fn rejudge(&mut self) -> usize {
-        let is_allowed = |flow: &Flow| self.is_allowed(flow);
+    /// Ends the flows that the policy would not let open, and those of subscribers that it has `moved`, and returns how many.
+    pub fn rejudge(&mut self, moved: &[String]) -> usize {
+        let is_allowed = |flow: &Flow| self.is_allowed(flow) && !moved.contains(&flow.subscriber);
         let forbidden = self.live().chain(self.sleepers()).filter(|it| !is_allowed(it));
         let forbidden = Vec::from_iter(forbidden.map(|it| it.ends));
         let may_go_on = self.live().filter(|it| {

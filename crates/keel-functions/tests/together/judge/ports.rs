@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use keel_functions::{Filtering, Forward, Protocol};
+use keel_state::Side;
 
 use super::{Answer, Flow, Invitation, Judge, Port, State};
 use crate::draft::{FIRST_PORT, PORT_BLOCK};
@@ -39,7 +40,7 @@ impl Judge {
 
     /// Those of the policy, and those that may have yet to give up their ports.
     pub(super) fn all_forwards(&self) -> impl Iterator<Item = &Forward> {
-        self.terms.settings.nat.forwards.iter().chain(self.former_forwards.iter().map(|(it, _)| it))
+        self.terms.forwards.iter().chain(self.former_forwards.iter().map(|(it, _)| it))
     }
 
     pub(super) fn end_at(&mut self, at: usize, time: f64) {
@@ -65,14 +66,25 @@ impl Judge {
     }
 
     pub(super) fn note_new_pools(&mut self, old: &Terms) {
+        let removed = old.forwards.iter().filter(|it| !self.terms.forwards.contains(it));
         let (old, new) = (&old.settings, &self.terms.settings);
-        let removed = old.nat.forwards.iter().filter(|it| !new.nat.forwards.contains(it));
         self.former_forwards.extend(removed.map(|&it| (it, self.now + new.nat.port_rest_s + FORWARD_LATE_S)));
         let [was, is] = [old, new].map(|it| {
-            let classes = it.subscribers.classes.iter().map(|it| (&it.prefixes, &it.except, &it.pool));
+            let classes = it
+                .subscribers
+                .classes
+                .iter()
+                .map(|it| (&it.prefixes, &it.except, &it.pool, &it.deterministic));
             format!(
                 "{:?}",
-                (&it.nat.pool, &it.nat.pools, &it.nat.exclude, &it.nat.forwards, Vec::from_iter(classes))
+                (
+                    &it.nat.pool,
+                    &it.nat.pools,
+                    &it.nat.exclude,
+                    &it.nat.forwards,
+                    &it.nat.one_to_one,
+                    Vec::from_iter(classes)
+                )
             )
         });
         if was != is {
@@ -89,9 +101,10 @@ impl Judge {
     fn works(&self, forward: &Forward) -> Answer {
         let (external, subscriber) = (SocketAddr::from(forward.external), forward.inside.ip().to_string());
         let is_in_the_way = self.holds(|it| {
-            (it.ends.protocol, it.external) == (forward.protocol, external)
+            let has_it = (it.ends.protocol, it.external) == (forward.protocol, external)
                 && !(it.port == Port::Forwarded && it.ends.is_of(forward))
-                || block_of(it.external) == block_of(external) && it.subscriber != subscriber
+                || block_of(it.external) == block_of(external) && it.subscriber != subscriber;
+            has_it && !(is_tunnel(it.ends.protocol) && it.port == Port::Own)
         });
         // No packet shows which block a tunnel keeps.
         let may_be_tunnels = external.port() >= FIRST_PORT
@@ -123,12 +136,11 @@ impl Judge {
             };
             return Invitation { ends: Ends { remote: packet.from, ..its }, port, holds: holds.into() };
         }
-        let mut forwards = self.terms.settings.nat.forwards.iter();
-        match forwards.find(|it| (it.protocol, it.external.into()) == (packet.protocol, packet.to)) {
+        match self.terms.forward_at(Side::Outside, packet.protocol, packet.to) {
             Some(it) => Invitation {
                 ends: Ends { inside: it.inside.into(), ..ends },
                 port: Port::Forwarded,
-                holds: self.works(it),
+                holds: self.works(&it),
             },
             None => Invitation { ends, port: Port::Untranslated, holds: Answer::Yes },
         }
@@ -136,12 +148,12 @@ impl Judge {
 
     /// Whether the NAT lets the far end of a live flow open another on its ports.
     pub(super) fn invites_again(&self, flow: &Flow) -> Answer {
-        let mut forwards = self.terms.settings.nat.forwards.iter();
         match flow.port {
             Port::Untranslated | Port::Shared(_) => Answer::Yes,
             Port::Own => Answer::No,
             Port::Forwarded => {
-                forwards.any(|it| flow.ends.is_of(it) && flow.external == it.external.into()).into()
+                let forward = self.terms.forward_at(Side::Outside, flow.ends.protocol, flow.external);
+                forward.is_some_and(|it| flow.ends.is_of(&it)).into()
             }
         }
     }
@@ -150,7 +162,11 @@ impl Judge {
     pub(super) fn may_be_put_on(&self, ends: &Ends, address: IpAddr) -> bool {
         let (nat, subscriber) = (&self.terms.settings.nat, self.terms.subscriber(ends).unwrap());
         let is_own = |it: &&Forward| it.inside.ip().to_string() == subscriber;
-        if let Some(forward) = nat.forwards.iter().find(is_own) {
+        if let Some(fixed) = self.terms.place_of(ends).map(|it| it.0).or(self.terms.whole_address(ends)) {
+            return address == fixed;
+        } else if self.terms.is_given_whole(address) {
+            return false;
+        } else if let Some(forward) = nat.forwards.iter().find(is_own) {
             return address == *forward.external.ip();
         }
         let is_there = |it: &Flow, address| it.subscriber == subscriber && it.external.ip() == address;
@@ -180,9 +196,9 @@ impl Judge {
             assert_eq!(external, ends.inside, "it is translated");
             return Port::Untranslated;
         }
-        let forwards = &self.terms.settings.nat.forwards;
-        if let Some(forward) = forwards.iter().find(|it| ends.is_of(it)) {
-            let works = self.works(forward);
+        let forwards = self.terms.forwards.clone();
+        if let Some(forward) = self.forward_from(ends) {
+            let works = self.works(&forward);
             if external == forward.external.into() && works != Answer::No {
                 return Port::Forwarded;
             }
@@ -205,8 +221,10 @@ impl Judge {
         let is_its_own = |it: &Flow| it.port == port && (it.ends == *ends || is_mapping(it));
         let is_taken = self.holds(|it| it.has(ends, external) && !is_its_own(it));
         assert!(is_taken != Answer::Yes, "a port is given out that is in use or rests: {external}");
+        assert!(!self.terms.is_given_whole(external.ip()), "a port of 1:1 NAT is drawn: {external}");
         if !is_tunnel(ends.protocol) {
             let block = block_of(external);
+            self.check_place(ends, block);
             let is_for_forwards = external.port() < FIRST_PORT
                 || forwards.iter().any(|it| block_of(it.external.into()) == block);
             assert!(!is_for_forwards, "a port is given out that is for forwards: {external}");
@@ -220,12 +238,63 @@ impl Judge {
         port
     }
 
+    fn forward_from(&self, ends: &Ends) -> Option<Forward> {
+        self.terms.forward_at(Side::Inside, ends.protocol, ends.inside).filter(|it| ends.is_of(it))
+    }
+
+    /// Whether it is of 1:1 NAT, and its port may not be free for it yet.
+    pub(super) fn may_wait_for_port(&self, ends: &Ends) -> bool {
+        self.terms
+            .whole_address(ends)
+            .and(self.forward_from(ends))
+            .is_some_and(|it| self.works(&it) != Answer::Yes)
+    }
+
+    /// Whether a layout gives any port of a block to another than this subscriber, or only some of them to it.
+    pub(super) fn is_laid_out_for_others(&self, ends: &Ends, block: SocketAddr) -> bool {
+        let [first, last] = [block.port(), block.port().saturating_add(PORT_BLOCK - 1)];
+        self.terms.places().into_iter().any(|(_, address, ports)| {
+            let is_its_own = ports.contains(&first) && ports.contains(&last);
+            let is_its_own = is_its_own && self.terms.place_of(ends) == Some((address, ports.clone()));
+            address == block.ip() && *ports.start() <= last && first <= *ports.end() && !is_its_own
+        })
+    }
+
+    /// A new port's `block` must be in its subscriber's own range while that has one that is free, and never in another's.
+    fn check_place(&mut self, ends: &Ends, block: SocketAddr) {
+        assert!(!self.is_laid_out_for_others(ends, block), "a port is given out of another's range: {block}");
+        let Some((address, ports)) = self.terms.place_of(ends) else { return };
+        let is_within = ports.contains(&block.port());
+        self.occasions.insert(if is_within { "a port in its range" } else { "overflow" }.to_owned());
+        let is_free = |own: SocketAddr| {
+            let may_be_in = |it: &Flow| block_of(it.external) == own || it.external == (address, 0).into();
+            self.holds(may_be_in) == Answer::No
+                && self.all_forwards().all(|it| block_of(it.external.into()) != own)
+        };
+        let mut own = ports.map(|port| block_of((address, port).into()));
+        // An ended flow may have its port again.
+        let is_again = self
+            .flows
+            .iter()
+            .any(|it| it.ends.endpoint() == ends.endpoint() && block_of(it.external) == block);
+        assert!(
+            is_within || is_again || !own.any(|it| !self.is_laid_out_for_others(ends, it) && is_free(it)),
+            "it overflows though its range has room: {block}"
+        );
+    }
+
     /// Whether a tunnel may have met another's, or its own address (tunnels.md).
     pub(super) fn may_be_taken(&self, ends: &Ends) -> bool {
         is_tunnel(ends.protocol)
             && self.addresses.iter().filter(|&&it| self.may_be_put_on(ends, it)).any(|&address| {
                 address == ends.remote.ip()
-                    || self.holds(|it| it.has(ends, (address, 0).into()) && it.ends != *ends) != Answer::No
+                    || self.holds(|it| {
+                        let has_address = (it.ends.protocol, it.external.ip()) == (ends.protocol, address);
+                        it.has(ends, (address, 0).into()) && it.ends != *ends
+                            || has_address
+                                && it.port == Port::Forwarded
+                                && it.ends.endpoint() != ends.endpoint()
+                    }) != Answer::No
             })
     }
 }

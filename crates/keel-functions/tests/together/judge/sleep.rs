@@ -80,8 +80,7 @@ impl Judge {
 
     /// Whether it may have given way to a new flow, or stands in the way of the policy.
     fn may_end_early(&self, flow: &Flow) -> bool {
-        let nat = &self.terms.settings.nat;
-        let is_beside_forward = nat.forwards.iter().any(|it| match is_tunnel(flow.ends.protocol) {
+        let is_beside_forward = self.terms.forwards.iter().any(|it| match is_tunnel(flow.ends.protocol) {
             true => flow.external.ip() == *it.external.ip(),
             false => block_of(it.external.into()) == block_of(flow.external),
         });
@@ -91,7 +90,16 @@ impl Judge {
             || self.may_have_outdated_port(flow)
             || flow.port != Port::Untranslated
                 && flow.port != Port::Forwarded
-                && (is_beside_forward || !self.terms.offered().contains(&flow.external.ip()))
+                && (is_beside_forward
+                    || self.may_be_kept_from(flow)
+                    || !self.terms.offered().contains(&flow.external.ip()))
+    }
+
+    /// Whether 1:1 NAT or a deterministic layout may have its block.
+    fn may_be_kept_from(&self, Flow { ends, external, .. }: &Flow) -> bool {
+        self.terms.is_given_whole(external.ip())
+            || self.is_laid_out_for_others(ends, block_of(*external))
+            || is_tunnel(ends.protocol) && self.terms.places().iter().any(|it| it.1 == external.ip())
     }
 
     /// Whether it shares a removed forward's port, or a mapping of a kind that it would not get today.
@@ -108,7 +116,8 @@ impl Judge {
     /// The same, or a mapping on an address that its subscriber would not be put on.
     fn may_have_outdated_port(&self, flow: &Flow) -> bool {
         self.has_outdated_port(flow)
-            || matches!(flow.port, Port::Shared(_)) && !self.may_be_put_on(&flow.ends, flow.external.ip())
+            || matches!(flow.port, Port::Shared(_))
+                && (!self.may_be_put_on(&flow.ends, flow.external.ip()) || self.may_be_kept_from(flow))
     }
 
     /// For a packet from inside that has no live flow, and by the cluster's count `has_woken` one or not. If so, that is live again.
