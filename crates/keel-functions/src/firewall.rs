@@ -1,6 +1,8 @@
 //! The firewall: which flows may open. A flow that has a record was accepted, and is not judged again.
 
 mod index;
+mod ladder;
+mod sieve;
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -10,12 +12,11 @@ use keel_state::Side;
 use serde::{Deserialize, Serialize};
 
 use self::index::Index;
+use self::sieve::Sieve;
 use crate::{DropReason, PortSet, Realm, written};
 
 /// Anyone can send packets that have no flow, and each is put to the rules. This bounds what one can cost.
 pub(crate) const MOST_RULES: usize = 65_536;
-/// So few rules are quicker to try one by one than to look up.
-const FEW_RULES: usize = 16;
 
 /// What a rule does with the flows that it matches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,13 +126,26 @@ impl<E: Endpoint> Opening<E> {
 #[derive(Debug)]
 struct Rules {
     rules: Vec<Rule>,
-    /// Unless they are few.
-    index: Option<Box<Index>>,
+    search: Search,
+}
+
+#[derive(Debug)]
+enum Search {
+    Few(Sieve),
+    Many(Box<Index>),
 }
 
 impl Rules {
     fn new(rules: Vec<Rule>) -> Self {
-        Self { index: (rules.len() > FEW_RULES).then(|| Index::new(&rules).into()), rules }
+        let is_few = rules.len() <= sieve::MOST_RULES;
+        Self {
+            search: if is_few {
+                Search::Few(Sieve::new(&rules))
+            } else {
+                Search::Many(Index::new(&rules).into())
+            },
+            rules,
+        }
     }
 
     #[inline(always)]
@@ -142,9 +156,11 @@ impl Rules {
     #[inline(never)]
     fn search<E: Endpoint>(&self, side: Side, protocol: Protocol, ends: [E; 2]) -> Option<usize> {
         let direction = if side == Side::Inside { Direction::Out } else { Direction::In };
-        match &self.index {
-            Some(index) => index.first_match(direction, protocol, ends.map(E::into)),
-            None => self.rules.iter().position(|rule| rule.matches(direction, protocol, ends)),
+        match &self.search {
+            Search::Many(index) => index.first_match(direction, protocol, ends.map(E::into)),
+            Search::Few(sieve) => sieve
+                .candidates(ends.map(E::into))
+                .find(|&at| self.rules[at].matches(direction, protocol, ends)),
         }
     }
 

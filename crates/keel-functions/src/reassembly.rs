@@ -3,8 +3,10 @@
 //! Only a whole datagram is judged, so no rule can be slipped past in pieces. None of this is replicated: a fragment
 //! that waits here has changed nothing and has not left, and is lost in a failure like any packet in flight.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, Hasher, RandomState};
 
+use hashbrown::HashTable;
 use keel_packet::fragment::{self, Fragment, Identity, Marks};
 use keel_state::{ShardTime, Tally};
 
@@ -27,8 +29,9 @@ pub(crate) struct Whole {
     pub largest_piece: usize,
 }
 
-#[derive(Default)]
 struct Partial {
+    key: Key,
+    hash: u64,
     /// Its place in [`Reassembly::by_age`].
     number: u64,
     began: ShardTime,
@@ -48,8 +51,11 @@ type Key = (Option<Realm>, Identity);
 
 #[derive(Default)]
 pub(crate) struct Reassembly {
-    partials: HashMap<Key, Partial>,
-    by_age: BTreeMap<u64, Key>,
+    partials: HashTable<Partial>,
+    /// The hash of each.
+    by_age: BTreeMap<u64, u64>,
+    /// Secret, since senders choose the keys. Nothing iterates over the table, so no run depends on it.
+    hasher: RandomState,
     begun: u64,
     waiting: usize,
     charged: usize,
@@ -65,12 +71,13 @@ impl Reassembly {
         notes: &mut Tally<Note>,
     ) -> Result<Option<Whole>, DropReason> {
         let key = (realm, fragment.identity);
-        let earlier = self.take(&key);
+        let hash = self.hash(&key);
+        let earlier = self.take(hash, |partial| partial.key == key);
         let is_stale = |partial: &Partial| !(0..=PATIENCE_MS).contains(&now.millis_since(partial.began));
         earlier.iter().filter(|partial| is_stale(partial)).for_each(|partial| partial.give_up(notes));
         let mut partial = earlier.filter(|partial| !is_stale(partial)).unwrap_or_else(|| {
             self.begun += 1;
-            Partial { number: self.begun, began: now, ..Partial::default() }
+            Partial::new(key, hash, self.begun, now)
         });
         let waited = partial.pieces.len();
         partial.add(fragment).inspect_err(|_| notes.add(Note::DropFragment, waited))?;
@@ -81,14 +88,14 @@ impl Reassembly {
             return partial.join().map(Some);
         }
         while self.charged + partial.charged > BYTES
-            && let Some((_, oldest)) = self.by_age.pop_first()
+            && let Some((oldest, hash)) = self.by_age.pop_first()
         {
-            self.take(&oldest).inspect(|partial| partial.give_up(notes));
+            self.take(hash, |partial| partial.number == oldest).inspect(|partial| partial.give_up(notes));
         }
         self.charged += partial.charged;
         self.waiting += partial.pieces.len();
-        self.by_age.insert(partial.number, key);
-        self.partials.insert(key, partial);
+        self.by_age.insert(partial.number, hash);
+        self.partials.insert_unique(hash, partial, |partial| partial.hash);
         Ok(None)
     }
 
@@ -97,8 +104,16 @@ impl Reassembly {
         self.waiting
     }
 
-    fn take(&mut self, key: &Key) -> Option<Partial> {
-        let partial = self.partials.remove(key)?;
+    /// The identity goes in as one piece, since each call of the hasher costs about as much as all its bytes.
+    fn hash(&self, (realm, identity): &Key) -> u64 {
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write(&identity.to_bytes());
+        realm.inspect(|realm| std::hash::Hash::hash(realm, &mut hasher));
+        hasher.finish()
+    }
+
+    fn take(&mut self, hash: u64, is_sought: impl Fn(&Partial) -> bool) -> Option<Partial> {
+        let (partial, _) = self.partials.find_entry(hash, is_sought).ok()?.remove();
         self.by_age.remove(&partial.number);
         self.charged -= partial.charged;
         self.waiting -= partial.pieces.len();
@@ -107,6 +122,11 @@ impl Reassembly {
 }
 
 impl Partial {
+    fn new(key: Key, hash: u64, number: u64, began: ShardTime) -> Self {
+        let (header, pieces, marks) = Default::default();
+        Self { key, hash, number, began, header, pieces, len: None, largest_piece: 0, marks, charged: 0 }
+    }
+
     /// Fails if the fragment contradicts the others, which no honest sender's does (RFC 1858). A mere repeat is ignored.
     fn add(
         &mut self,
@@ -145,7 +165,8 @@ impl Partial {
     }
 
     fn join(self) -> Result<Whole, DropReason> {
-        let mut packet = self.header;
+        let mut packet = Vec::with_capacity(self.header.len() + self.len.unwrap_or(0));
+        packet.extend_from_slice(&self.header);
         self.pieces.iter().for_each(|(_, piece)| packet.extend_from_slice(piece));
         fragment::make_whole(&mut packet, self.marks)?;
         Ok(Whole { packet, largest_piece: self.largest_piece.max(LEAST_MTU) })

@@ -25,6 +25,23 @@ pub struct Identity {
     identification: u32,
 }
 
+impl Identity {
+    /// Bytes that no other has, to be hashed.
+    #[inline]
+    pub fn to_bytes(&self) -> [u8; 40] {
+        let octets = |address| match address {
+            IpAddr::V4(address) => address.to_ipv6_compatible().octets(),
+            IpAddr::V6(address) => address.octets(),
+        };
+        let mut bytes = [0; 40];
+        bytes[..16].copy_from_slice(&octets(self.source));
+        bytes[16..32].copy_from_slice(&octets(self.destination));
+        bytes[32..36].copy_from_slice(&self.identification.to_le_bytes());
+        (bytes[36], bytes[37]) = (self.protocol, self.source.is_ipv6().into());
+        bytes
+    }
+}
+
 /// One piece of a datagram.
 #[derive(Clone, Copy, Debug)]
 pub struct Fragment<'a> {

@@ -1,7 +1,7 @@
 //! A packet's headers, read once into plain values.
 
 use std::fmt;
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -165,6 +165,25 @@ impl<E: Endpoint> Headers<E> {
             len,
             transport_offset,
         })
+    }
+
+    /// Calls `then` with these headers. If that is inlined it is compiled apart for IPv4, for IPv6, and for IPv6 to IPv4, and each copy
+    /// leaves out what is for the others.
+    #[inline(always)]
+    pub fn by_families<T>(&self, then: impl FnOnce(&Self) -> T) -> T {
+        let between = |source: SocketAddr, destination: SocketAddr| {
+            let (source, destination) =
+                E::of(source).zip(E::of(destination)).expect("they were of that type");
+            Self { source, destination, ..*self }
+        };
+        match (self.source.into(), self.destination.into()) {
+            (SocketAddr::V4(from), SocketAddr::V4(to)) => then(&between(from.into(), to.into())),
+            (SocketAddr::V6(from), SocketAddr::V4(to)) => then(&between(from.into(), to.into())),
+            (SocketAddr::V6(from), SocketAddr::V6(to)) => then(&between(from.into(), to.into())),
+            (SocketAddr::V4(_), SocketAddr::V6(_)) => {
+                unreachable!("no packet goes from IPv4 to an IPv6 address")
+            }
+        }
     }
 
     /// The length of the IP header, with its options or extension headers.

@@ -1,6 +1,6 @@
 //! A short list that is filled with no branch, for choices that no processor could predict.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::Deref;
 
 /// Fewer than `N` items may have been picked before another is offered.
 #[derive(Clone, Copy)]
@@ -30,12 +30,5 @@ impl<T, const N: usize> Deref for Picked<T, N> {
     #[inline(always)]
     fn deref(&self) -> &[T] {
         &self.items[..self.len]
-    }
-}
-
-impl<T, const N: usize> DerefMut for Picked<T, N> {
-    #[inline(always)]
-    fn deref_mut(&mut self) -> &mut [T] {
-        &mut self.items[..self.len]
     }
 }

@@ -13,6 +13,7 @@ use std::ops::RangeInclusive;
 use ipnet::IpNet;
 use keel_packet::Protocol;
 
+use super::ladder::Ladder;
 use super::{Direction, MOST_RULES, Rule};
 use crate::PortSet;
 
@@ -28,6 +29,8 @@ const FIELDS: usize = 6;
 struct Field<const WORDS: usize> {
     /// The first value of each interval, rising from 0.
     starts: Vec<u128>,
+    /// Those of them that have 32 bits, as all values but IPv6's addresses do.
+    short_starts: Ladder,
     holding: Vec<[u64; WORDS]>,
 }
 
@@ -46,12 +49,20 @@ impl<const WORDS: usize> Field<WORDS> {
             changed.iter().for_each(|rule| holding[rule / WORD] ^= 1 << (rule % WORD));
             holding
         };
-        Self { starts: changes.keys().copied().collect(), holding: changes.values().map(after).collect() }
+        let short_starts = Ladder::new(changes.keys().map_while(|&start| start.try_into().ok()));
+        Self {
+            starts: changes.keys().copied().collect(),
+            short_starts,
+            holding: changes.values().map(after).collect(),
+        }
     }
 
     #[inline(always)]
     fn holding_at(&self, value: u128) -> &[u64; WORDS] {
-        &self.holding[self.starts[1..].partition_point(|&start| start <= value)]
+        &self.holding[match u32::try_from(value) {
+            Ok(value) => self.short_starts.find(value),
+            Err(_) => self.starts[1..].partition_point(|&start| start <= value),
+        }]
     }
 
     /// The values that any rule allows.
@@ -77,8 +88,17 @@ impl<const WORDS: usize> Fields<WORDS> {
     #[inline(always)]
     fn matching(&self, values: &[u128; FIELDS]) -> impl Iterator<Item = usize> {
         let mut matching = [u64::MAX; WORDS];
-        for (field, &value) in self.0.iter().zip(values) {
-            matching.iter_mut().zip(field.holding_at(value)).for_each(|(all, these)| *all &= these);
+        // One by one, so that the compiler knows which values are short.
+        let ([a, b, c, d, e, f], &[u, v, w, x, y, z]) = (&self.0, values);
+        for holding in [
+            a.holding_at(u),
+            b.holding_at(v),
+            c.holding_at(w),
+            d.holding_at(x),
+            e.holding_at(y),
+            f.holding_at(z),
+        ] {
+            matching.iter_mut().zip(holding).for_each(|(all, these)| *all &= these);
         }
         std::iter::from_fn(move || {
             let word = matching.iter().position(|&bits| bits != 0)?;
@@ -124,7 +144,7 @@ impl Index {
         }
     }
 
-    #[inline(never)]
+    #[inline(always)]
     pub fn first_match(
         &self,
         direction: Direction,
@@ -134,7 +154,7 @@ impl Index {
         let [source, destination] = ends.map(|end| bits(end.ip()));
         // A protocol without ports gets a value that no range of them contains.
         let [source_port, destination_port] =
-            ends.map(|end| if protocol.has_ports() { end.port().into() } else { u128::MAX });
+            ends.map(|end| if protocol.has_ports() { end.port().into() } else { 1 << u16::BITS });
         let values = [
             kind(direction, ends.map(|end| end.is_ipv6())),
             protocol as u128,
@@ -195,7 +215,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::firewall::Action;
+    use crate::firewall::{Action, sieve};
 
     const DIRECTIONS: [Direction; 2] = [Direction::Out, Direction::In];
     const PROTOCOLS: [Protocol; 3] = [Protocol::Tcp, Protocol::Udp, Protocol::Icmp];
@@ -257,6 +277,24 @@ mod tests {
             groups.insert(first.map(|at| at / GROUP));
         }
         assert_eq!(Vec::from_iter(groups), [None, Some(0), Some(1), Some(2)]);
+    }
+
+    #[test]
+    fn a_sieve_lets_through_every_rule_that_matches_and_few_others() {
+        let (random, mut matches, mut candidates) = (&mut StdRng::seed_from_u64(3), 0, 0);
+        for len in 0..=sieve::MOST_RULES {
+            let rules = Vec::from_iter((0..len).map(|_| rule(random)));
+            let sieve = sieve::Sieve::new(&rules);
+            for _ in 0..500 {
+                let (is_ipv6, protocol) = (random.random(), *PROTOCOLS.choose(random).unwrap());
+                let ends = [end(random, is_ipv6), end(random, is_ipv6)];
+                let is_match = |&at: &usize| rules[at].matches(Direction::Out, protocol, ends);
+                let found = Vec::from_iter(sieve.candidates(ends).filter(is_match));
+                assert_eq!(found, Vec::from_iter((0..len).filter(is_match)), "{protocol} {ends:?}");
+                (matches, candidates) = (matches + found.len(), candidates + sieve.candidates(ends).count());
+            }
+        }
+        assert!(matches > 100 && candidates < 100_000, "of a million, {matches} match and {candidates} may");
     }
 
     #[test]

@@ -98,8 +98,14 @@ impl<L: Layout> BurstFunction for Middlebox<L> {
 
     #[inline]
     fn ordinary_kind(&self, parsed: &Parsed) -> Option<usize> {
-        let Path::Ordinary(kind) = parsed.path else { return None };
-        Some(kinds::number_of(kind, parsed.side))
+        match parsed.path {
+            Path::Ordinary(kind) => Some(kinds::number_of(kind, parsed.side)),
+            Path::Portless => {
+                std::hint::cold_path();
+                Some(kinds::number_of(Ordinary::Datagram, parsed.side))
+            }
+            Path::Other | Path::Unusual => None,
+        }
     }
 
     /// Both keys of a record have its remote end.
@@ -122,10 +128,10 @@ impl<L: Layout> BurstFunction for Middlebox<L> {
     fn process_in_place(
         &mut self,
         found: InPlace<'_, Flow<L>>,
-        _: &Parsed,
+        parsed: &Parsed,
         packet: &mut [u8],
     ) -> Option<Side> {
-        self.execute(found, packet)
+        self.execute(found, parsed.path == Path::Portless, packet)
     }
 
     #[inline(always)]

@@ -21,7 +21,9 @@ pub struct Parsed {
 pub(super) enum Path {
     /// It can be dealt with in place, if it has a live flow and fits that.
     Ordinary(Ordinary),
-    /// Any other that leaves as it came: a ping, a packet of a tunnel, or one with IP options.
+    /// A ping or a packet of a tunnel, which is in no envelope. It takes its turn with the datagrams, and can be dealt with in place too.
+    Portless,
+    /// Any other that leaves as it came, such as one with IP options.
     Other,
     /// See the module of that name.
     Unusual,
@@ -39,7 +41,7 @@ impl<L: Layout> Middlebox<L> {
         self.classify_usual(side, packet, false).map_or_else(|| self.classify_other(side, packet), Ok)
     }
 
-    /// For an [`Ordinary`] packet that is in no envelope, and can go on as it came. The card may have `verified` its checksum.
+    /// For an [`Ordinary`] packet that can go on as it came, or as its envelope has it. The card may have `verified` the checksum of one that has none.
     #[inline(always)]
     pub(super) fn classify_usual(
         &self,
@@ -48,11 +50,33 @@ impl<L: Layout> Middlebox<L> {
         is_verified: bool,
     ) -> Option<Classified<Parsed, L::Key>> {
         if self.is_enveloped(side, packet) {
-            return None;
+            let (envelope, kind) = self.ordinary_contents(packet, Ordinary::of::<L::End>)?;
+            let headers = envelope.common_headers::<L>(packet);
+            return self.classify_if_it_passes(Side::Inside, &headers, packet.len() - envelope.len, kind);
         }
         let kind = Ordinary::of_received::<L::End>(packet, is_verified)?;
-        let headers = &self.plan.resolve(side, Ordinary::common_headers(packet));
-        self.may_pass(side, headers, packet.len()).then(
+        let headers = self.plan.resolve(side, Ordinary::common_headers(packet));
+        headers.by_families(
+            #[inline(always)]
+            |headers| match side {
+                // That decides which end goes where in a wide key.
+                Side::Inside if L::HAS_IPV6 => {
+                    self.classify_if_it_passes(Side::Inside, headers, packet.len(), kind)
+                }
+                _ => self.classify_if_it_passes(side, headers, packet.len(), kind),
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn classify_if_it_passes(
+        &self,
+        side: Side,
+        headers: &Headers<L::End>,
+        len: usize,
+        kind: Ordinary,
+    ) -> Option<Classified<Parsed, L::Key>> {
+        self.may_pass(side, headers, len).then(
             #[inline(always)]
             || by_its_ends::<L>(side, headers, Path::Ordinary(kind)),
         )
@@ -75,7 +99,8 @@ impl<L: Layout> Middlebox<L> {
             headers => headers?,
         };
         check_checksum(&headers, packet)?;
-        Ok(self.classify_sound(side, &headers, packet.len(), Path::Other))
+        let path = if headers.protocol().has_ports() { Path::Other } else { Path::Portless };
+        Ok(self.classify_sound(side, &headers, packet.len(), path))
     }
 
     #[inline(always)]

@@ -3,7 +3,7 @@
 
 use keel_packet::fragment::{self, Fragment};
 use keel_packet::icmp_error::Quote;
-use keel_packet::{Headers, Ordinary, Protocol, ip, ipv4, softwire};
+use keel_packet::{Endpoint, Headers, Ordinary, Protocol, ip, ipv4, softwire};
 use keel_state::{Classified, Exit, Fate, ShardId, Side, Slot, Splice};
 use rand::Rng;
 
@@ -16,6 +16,14 @@ impl Envelope {
     #[inline(always)]
     fn headers<L: Layout>(self, kind: Ordinary, packet: &[u8]) -> Headers<L::End> {
         qualified::<L>(Some(self.realm), kind.headers(&packet[self.len..]))
+    }
+
+    /// The same [whatever its kind](Ordinary::common_headers).
+    #[inline(always)]
+    pub(super) fn common_headers<L: Layout>(self, packet: &[u8]) -> Headers<L::End> {
+        let inner = &packet[self.len..];
+        assert!(!L::End::reads_as_ipv6(inner), "an envelope has IPv4 in it");
+        qualified::<L>(Some(self.realm), Ordinary::common_headers(inner))
     }
 }
 
@@ -61,13 +69,22 @@ impl<L: Layout> Middlebox<L> {
         packet: &[u8],
         kind_of: impl FnOnce(&[u8]) -> Option<Ordinary>,
     ) -> Classified<Parsed, L::Key> {
-        let Some((envelope, kind)) =
-            self.plan.envelope(packet).ok().and_then(|it| Some((it, kind_of(&packet[it.len..])?)))
-        else {
+        let Some((envelope, kind)) = self.ordinary_contents(packet, kind_of) else {
             return self.classify_other_enveloped(packet);
         };
-        let headers = qualified::<L>(Some(envelope.realm), Ordinary::common_headers(&packet[envelope.len..]));
+        let headers = envelope.common_headers::<L>(packet);
         self.classify_sound(Side::Inside, &headers, packet.len() - envelope.len, Path::Ordinary(kind))
+    }
+
+    /// A packet's envelope if that is sound, and the kind of its contents if `kind_of` gives them one.
+    #[inline(always)]
+    pub(super) fn ordinary_contents(
+        &self,
+        packet: &[u8],
+        kind_of: impl FnOnce(&[u8]) -> Option<Ordinary>,
+    ) -> Option<(Envelope, Ordinary)> {
+        let envelope = self.plan.envelope(packet).ok()?;
+        Some((envelope, kind_of(&packet[envelope.len..])?))
     }
 
     /// A ping or a packet of a tunnel has its key too, by which an overloaded worker sees that it would open a flow.

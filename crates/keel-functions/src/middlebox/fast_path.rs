@@ -1,7 +1,7 @@
 //! The way that nearly all packets take: they change their own record, and nothing else.
 //!
 //! Data and acknowledgements of a [plain](Flow::is_plain) flow only read the record, and state what they add to it. A handshake, a close,
-//! a segment out of order and a flow that the outside opened change it where it lies.
+//! a segment out of order, a ping, a tunnel and a flow that the outside opened change it where it lies.
 
 use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Endpoint, Headers, Ordinary, Protocol, Rewrite, Transport, ipv4, ipv6};
@@ -96,13 +96,23 @@ impl<L: Layout> Middlebox<L> {
 
     /// For any packet that fits a live flow, and needs no other record. For any other it changes nothing, and returns `None`.
     #[inline(always)]
-    pub(super) fn execute(&mut self, found: InPlace<'_, Flow<L>>, packet: &mut [u8]) -> Option<Side> {
+    pub(super) fn execute(
+        &mut self,
+        found: InPlace<'_, Flow<L>>,
+        is_portless: bool,
+        packet: &mut [u8],
+    ) -> Option<Side> {
         let (_, side) = kinds::ALL[found.kind];
         if found.record.is_resting() || found.is_overdue() || self.has_tap_on(found.record) {
             return None;
         }
         let InPlace { record: flow, now, .. } = found;
         let timeouts = self.plan.timeouts_of(flow);
+        if is_portless {
+            return (flow.is_ipv4()
+                && self.forward_portless(flow.as_ipv4_mut(), timeouts, now, side, packet))
+            .then_some(side.opposite());
+        }
         if flow.is_ipv4() {
             let forward = Self::forwarder(found.kind);
             return forward(self, flow.as_ipv4_mut(), timeouts, now, packet).then_some(side.opposite());
@@ -139,7 +149,36 @@ impl<L: Layout> Middlebox<L> {
         packet: &mut [u8],
     ) -> bool {
         let (kind, side) = kinds::ALL[KIND];
-        let headers = &kind.headers(packet);
+        self.forward_by_headers(flow, timeouts, now, (side, &kind.headers(packet)), packet)
+    }
+
+    /// The same for a ping or a packet of a tunnel.
+    #[inline(never)]
+    fn forward_portless(
+        &self,
+        flow: &mut Flow,
+        timeouts: &IdleTimeouts,
+        now: ShardTime,
+        side: Side,
+        packet: &mut [u8],
+    ) -> bool {
+        match Headers::parse(packet) {
+            Ok(headers) if !headers.protocol().has_ports() => {
+                self.forward_by_headers(flow, timeouts, now, (side, &headers), packet)
+            }
+            _ => false,
+        }
+    }
+
+    #[inline(always)]
+    fn forward_by_headers<K: Layout>(
+        &self,
+        flow: &mut Flow<K>,
+        timeouts: &IdleTimeouts,
+        now: ShardTime,
+        (side, headers): (Side, &Headers<K::End>),
+        packet: &mut [u8],
+    ) -> bool {
         if Self::is_due_for_review(flow, timeouts, now, side, headers) {
             return false;
         }

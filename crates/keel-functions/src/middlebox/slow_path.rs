@@ -106,7 +106,9 @@ impl<L: Layout> Middlebox<L> {
                 }
                 self.process_sound(state, parsed, kind.headers(packet), found, packet)
             }
-            Path::Other => self.process_sound(state, parsed, Headers::read(packet)?, found, packet),
+            Path::Portless | Path::Other => {
+                self.process_sound(state, parsed, Headers::read(packet)?, found, packet)
+            }
             Path::Unusual => self.process_unusual(state, parsed, None, packet).map(|()| Fate::Taken),
         }
     }
@@ -164,13 +166,18 @@ impl<L: Layout> Middlebox<L> {
         packet: &mut [u8],
     ) -> Result<(), DropReason> {
         let realm = IS_IN_REALM.then(|| realm.expect("the packet came in an envelope"));
-        let (side, headers) = (Side::Inside, &self.headers_of_first(IS_TCP, realm, packet));
-        self.screen(state, side, headers, None, packet)?;
-        let allowed = self.allow(state, side, headers, None)?;
-        match self.open_if_there_is_room(state, side, headers, allowed, packet) {
-            Ok(mapped) => self.pass(state, side, headers, None, mapped, packet),
-            Err(reason) => self.forward_refused(state, IS_TCP, realm, reason, packet),
-        }
+        let side = Side::Inside;
+        self.headers_of_first(IS_TCP, realm, packet).by_families(
+            #[inline(always)]
+            |headers| {
+                self.screen(state, side, headers, None, packet)?;
+                let allowed = self.allow(state, side, headers, None)?;
+                match self.open_if_there_is_room(state, side, headers, allowed, packet) {
+                    Ok(mapped) => self.pass(state, side, headers, None, mapped, packet),
+                    Err(reason) => self.forward_refused(state, IS_TCP, realm, reason, packet),
+                }
+            },
+        )
     }
 
     /// The rest of that, for a packet whose flow has found no room.

@@ -1,11 +1,9 @@
 //! The subscribers that have records in a shard.
 
-use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
+use std::hint::select_unpredictable;
 
 use keel_memory::{Flat, prefetch_elements};
-use keel_state::Hint;
-use wide::u8x16;
 use zerocopy::FromZeros;
 
 use super::ports::Holding;
@@ -60,17 +58,13 @@ impl Subscriber {
     }
 }
 
-/// So many tags are compared at once.
-const WINDOW: usize = 16;
+/// Over 95% of the subscribers are among so many entries, from their home on.
+const NEAR: usize = 3;
 
-/// A hash table with linear probing. It has no tombstones, so it never has to rehash.
+/// A hash table with linear probing, whose entries are in the order of their homes, so that none is far from its own (Robin Hood hashing).
+/// It has no tombstones, so it never has to rehash.
 pub(super) struct Subscribers {
     entries: Flat<Subscriber>,
-    /// A byte of each entry's hash, or zero. They are few enough to stay in the cache, and lead to nearly any entry with no branch and no
-    /// look at the others. They are only a hint: a search that they fail goes by the entries.
-    tags: Flat<u8>,
-    /// Where the next search looks first. It is where the last ended, unless it has been [told](Self::take_hint) better.
-    hint: Cell<usize>,
     len: usize,
     /// The other entries, counted apart so that damage to either count shows.
     unused: usize,
@@ -86,8 +80,6 @@ impl Subscribers {
         let size = Self::entries_for(capacity);
         Self {
             entries: Flat::zeroed(size),
-            tags: Flat::zeroed(size + WINDOW),
-            hint: Cell::new(0),
             len: 0,
             unused: size,
             capacity,
@@ -100,7 +92,7 @@ impl Subscribers {
     }
 
     pub fn bytes_for(capacity: usize) -> usize {
-        Self::entries_for(capacity) * (size_of::<Subscriber>() + size_of::<u8>())
+        Self::entries_for(capacity) * size_of::<Subscriber>()
     }
 
     /// Has an owner admit no more than so many, which is at most what it was made for.
@@ -110,7 +102,6 @@ impl Subscribers {
 
     pub fn touch(&mut self) {
         self.entries.touch();
-        self.tags.touch();
     }
 
     /// How many it has, and how many an owner admits.
@@ -138,22 +129,8 @@ impl Subscribers {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, id: SubscriberId) -> Hint {
-        let at = self.guess(id);
-        prefetch_elements::<1, _>(&self.entries, at);
-        Hint(at as u32)
-    }
-
-    /// The next search is for the subscriber that was [fetched](Self::prefetch) with this result.
-    #[inline(always)]
-    pub fn take_hint(&self, Hint(at): Hint) {
-        self.hint.set(at as usize);
-    }
-
-    /// Most likely the subscriber's entry, if it has one.
-    #[inline(always)]
-    pub fn peek(&self, id: SubscriberId) -> Option<&Subscriber> {
-        self.entries.get(self.guess(id))
+    pub fn prefetch(&self, id: SubscriberId) {
+        prefetch_elements::<NEAR, _>(&self.entries, self.home(id));
     }
 
     #[inline(always)]
@@ -170,11 +147,19 @@ impl Subscribers {
         entry
     }
 
-    /// Returns `at`.
+    /// Gives a subscriber an entry, no later than the `vacant` one at which its search has ended, and returns that.
     #[inline(never)]
-    fn add(&mut self, id: SubscriberId, at: usize) -> usize {
+    fn add(&mut self, id: SubscriberId, vacant: usize) -> usize {
         assert!(self.has_room(), "an owner admitted more than {} subscribers", self.capacity);
-        (self.entries[at], self.tags[at]) = (Subscriber { id, ..FromZeros::new_zeroed() }, self.hash(id).1);
+        let (distance, mut at) = (self.steps(self.home(id), vacant), vacant);
+        for _ in 0..distance {
+            let before = at.checked_sub(1).unwrap_or(self.entries.len() - 1);
+            if self.steps(self.home(self.entries[before].id), vacant) >= distance {
+                break;
+            }
+            (self.entries[at], at) = (self.entries[before], before);
+        }
+        self.entries[at] = Subscriber { id, ..FromZeros::new_zeroed() };
         (self.len, self.unused) = (self.len + 1, self.unused - 1);
         at
     }
@@ -207,66 +192,50 @@ impl Subscribers {
     /// Moves back every entry whose search would otherwise stop at the vacant entry `gap`.
     #[inline(never)]
     fn close_gap(&mut self, mut gap: usize) {
-        let size = self.entries.len();
-        let steps = |from: usize, to: usize| if from <= to { to - from } else { to + size - from };
+        self.entries[gap] = FromZeros::new_zeroed();
         let mut at = self.next(gap);
         while self.entries[at].records > 0 {
-            if steps(self.hash(self.entries[at].id).0, at) >= steps(gap, at) {
+            if self.steps(self.home(self.entries[at].id), at) >= self.steps(gap, at) {
                 self.entries.swap(gap, at);
-                self.tags.swap(gap, at);
                 gap = at;
             }
             at = self.next(at);
         }
-        self.tags[gap] = 0;
     }
 
     /// The subscriber's entry, or else the vacant one that it would get. There is always a vacant one.
     #[inline(always)]
     fn find(&self, id: SubscriberId) -> Result<usize, usize> {
-        let at = self.hint.get();
-        if self.is_at(at, id) { Ok(at) } else { self.search(id) }
-    }
-
-    #[inline(always)]
-    fn is_at(&self, at: usize, id: SubscriberId) -> bool {
-        self.entries.get(at).is_some_and(|entry| entry.id == id && entry.records > 0)
-    }
-
-    #[inline(never)]
-    fn search(&self, id: SubscriberId) -> Result<usize, usize> {
-        let mut at = self.guess(id);
-        if !self.is_at(at, id) {
-            std::hint::cold_path();
-            at = self.hash(id).0;
-            while self.entries[at].id != id && self.entries[at].records > 0 {
-                at = self.next(at);
-            }
-            if self.entries[at].records == 0 {
-                return Err(at);
+        let home = self.home(id);
+        if let Some(near) = self.entries.get(home..).and_then(<[_]>::first_chunk::<NEAR>) {
+            // No processor could predict which of them it is.
+            let at = (1..NEAR).fold(0, |at, next| select_unpredictable(near[next].id == id, next, at));
+            if near[at].id == id && near[at].records > 0 {
+                return Ok(home + at);
             }
         }
-        self.hint.set(at);
-        Ok(at)
+        self.search(id, home)
     }
 
-    /// Where the subscriber's entry most likely is, if it has one. That may be beyond the last.
-    #[inline(always)]
-    fn guess(&self, id: SubscriberId) -> usize {
-        let (home, tag) = self.hash(id);
-        let tags = self.tags[home..].first_chunk().expect("there are more tags than entries");
-        let matches = u8x16::from_array(*tags).simd_eq(u8x16::from_array([tag; WINDOW])).to_bitmask();
-        // With no match that is the home, where a newcomer's search begins.
-        home + matches.trailing_zeros() as usize % WINDOW
+    #[cold]
+    #[inline(never)]
+    fn search(&self, id: SubscriberId, mut at: usize) -> Result<usize, usize> {
+        while self.entries[at].records > 0 && self.entries[at].id != id {
+            at = self.next(at);
+        }
+        if self.entries[at].records > 0 { Ok(at) } else { Err(at) }
     }
 
-    /// A subscriber's home among the entries, and its tag.
     #[inline(always)]
-    fn hash(&self, id: SubscriberId) -> (usize, u8) {
+    fn home(&self, id: SubscriberId) -> usize {
         // A subscriber does not choose its address, so this need not be as strong as the hash of a flow.
         let hash = (id.to_bits() ^ self.secret).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let hash = (hash ^ hash >> 32).wrapping_mul(self.secret | 1);
-        (((u128::from(hash) * self.entries.len() as u128) >> 64) as usize, (hash >> 24) as u8 | 1)
+        ((u128::from((hash ^ hash >> 32).wrapping_mul(self.secret | 1)) * self.entries.len() as u128) >> 64)
+            as usize
+    }
+
+    fn steps(&self, from: usize, to: usize) -> usize {
+        if from <= to { to - from } else { to + self.entries.len() - from }
     }
 
     fn next(&self, at: usize) -> usize {
@@ -292,7 +261,6 @@ mod tests {
                 flip.any_of([records, sleepers, &mut flows.live, &mut flows.closed]);
                 holding.expose(flip);
             }
-            flip.any_of(self.tags.iter_mut());
             flip.any_of([&mut self.len, &mut self.unused, &mut self.capacity]);
             flip.any_of([&mut self.secret]);
         }

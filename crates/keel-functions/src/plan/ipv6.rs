@@ -71,6 +71,9 @@ impl Ipv6Plan {
     #[inline(always)]
     pub fn subscriber_length(&self, address: Ipv6Addr) -> Option<u8> {
         let sought = SubscriberId::of_prefix(address, SubscriberId::LONGEST_PREFIX);
+        if let ([(first, last)], [only]) = (&self.ranges[..], &self.prefixes[..]) {
+            return (first..=last).contains(&&sought).then_some(only.subscriber_length);
+        }
         let at = self.ranges.partition_point(|&(_, last)| last < sought);
         (self.ranges.get(at)?.0 <= sought).then(|| self.prefixes[at].subscriber_length)
     }

@@ -138,6 +138,11 @@ impl Conversation {
         let mut packet = match (self.transport, side) {
             (Transport::Tcp, _) => segment.between(from, to),
             (Transport::Udp, _) => wire::udp_with(from, to, payload),
+            // Half of those without ports are ESP, some of it long enough to be given an identification.
+            (Transport::Ping, _) if self.inside.port() % 2 == 1 => edit_ip(
+                &wire::udp_with(from, to, &payload.repeat(20)[..(20 * payload.len()).min(700)]),
+                |ip| ip.protocol = 50.into(),
+            ),
             (Transport::Ping, Inside) => wire::ping(from, to),
             (Transport::Ping, Outside) => wire::pong(from, to),
         };
@@ -160,7 +165,8 @@ impl Conversation {
         let [inside, external, _] = flow.listed_ends().map(Into::into);
         if let std::net::SocketAddr::V4(external) = external
             && flow.is_flow()
-            && inside.port() == self.inside.port()
+            && (inside.port() == self.inside.port()
+                || flow.is_tunnel() && self.transport == Transport::Ping && inside.ip() == *self.inside.ip())
         {
             self.external = external;
         }
@@ -217,6 +223,7 @@ fn compare<L: Layout>(seed: u64, families: &[Family], complete: fn(&str) -> Stri
             met.extend(
                 record.is_flow().then(|| format!("{} from {:?}", record.state_name(), record.opener())),
             );
+            met.extend(record.is_flow().then(|| format!("{} {}", record.state_name(), record.protocol())));
             met.extend(record.has_former().then(|| "former".to_owned()));
         }
         match random.random_range(0..40) {
@@ -283,7 +290,7 @@ fn expect_to_meet(met: impl Iterator<Item = BTreeSet<String>>, families: &[&str]
     let missed = Vec::from_iter(
         states
             .chain(plain)
-            .chain(["former", "resting from Inside"].map(str::to_owned))
+            .chain(["former", "resting from Inside", "answered esp", "answered icmp"].map(str::to_owned))
             .filter(|it| !met.contains(it)),
     );
     assert!(missed.is_empty(), "no seed has met {missed:?}");

@@ -236,12 +236,17 @@ impl<F: BurstFunction> Engine<F> {
             };
             let followers = rest.iter().take_while(follows).count();
             let run = packets[..=followers].iter_mut().map(Staged::parts);
-            let done = owner.process_in_place((slot, kind), run, |found, class, bytes| {
-                let is_right = found.record.has_key(class.index, class.key, kind);
-                let side =
-                    if is_right { function.process_in_place(found, &class.parsed, bytes) } else { None };
-                Some((side?, function.take_splice()))
-            });
+            let done = owner.process_in_place(
+                (slot, kind),
+                run,
+                #[inline(always)]
+                |found, class, bytes| {
+                    let is_right = found.record.key(class.index) == class.key;
+                    let side =
+                        if is_right { function.process_in_place(found, &class.parsed, bytes) } else { None };
+                    Some((side?, function.take_splice()))
+                },
+            );
             if done > 0 {
                 return done;
             }

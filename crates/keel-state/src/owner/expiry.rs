@@ -7,7 +7,7 @@ use crate::faults::{self, NOTICE_MS, Service};
 use crate::picked::Picked;
 use crate::time::GRACE_MS;
 use crate::{
-    BurstFunction, Cut, Derived, Due, Expired, Hint, NetworkFunction, Record, ShardTime, Slot, Time, Timeout,
+    BurstFunction, Cut, Derived, Due, Expired, NetworkFunction, Record, ShardTime, Slot, Time, Timeout,
     Vitality,
 };
 
@@ -116,18 +116,17 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         horizon: ShardTime,
         function: &mut F,
     ) -> usize {
-        let [mut early, mut ending, mut outliving] =
-            [Picked::<_, EXPIRED_AT_ONCE>::new((Slot(0), Hint(0))); 3];
+        let [mut early, mut ending, mut outliving] = [Picked::<_, EXPIRED_AT_ONCE>::new(Slot(0)); 3];
         for &slot in slots {
             let Some(record) = self.store.get(slot) else { continue };
             let (is_due, outlives) = (is_due(record, horizon), function.outlives_expiry(record));
-            early.push_if(!is_due, (slot, Hint(0)));
-            ending.push_if(is_due & !outlives, (slot, Hint(0)));
-            outliving.push_if(is_due & outlives, (slot, Hint(0)));
+            early.push_if(!is_due, slot);
+            ending.push_if(is_due & !outlives, slot);
+            outliving.push_if(is_due & outlives, slot);
         }
-        ending.iter_mut().for_each(|(slot, hint)| *hint = self.store.expect_expiry(*slot, true));
-        outliving.iter_mut().for_each(|(slot, hint)| *hint = self.store.expect_expiry(*slot, false));
-        early.iter().for_each(|&(slot, _)| self.store.rearm(slot, horizon.plus_millis(1)));
+        ending.iter().for_each(|&slot| self.store.expect_expiry(slot, true));
+        outliving.iter().for_each(|&slot| self.store.expect_expiry(slot, false));
+        early.iter().for_each(|&slot| self.store.rearm(slot, horizon.plus_millis(1)));
         self.end_all(&ending, horizon, function) + self.end_all(&outliving, horizon, function)
     }
 
@@ -135,15 +134,14 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     #[inline(never)]
     fn end_all<F: BurstFunction<Record = R, Derived = D>>(
         &mut self,
-        due: &[(Slot, Hint)],
+        due: &[Slot],
         horizon: ShardTime,
         function: &mut F,
     ) -> usize {
         let (may_keep, has_skips) =
             (self.writer.faults.matter(self.writer.time), !self.log.clock.skips.is_empty());
         let (mut expired, mut has_room) = (0, self.gate_can_take_expiry());
-        for &(slot, hint) in due {
-            self.store.take_hint(hint);
+        for &slot in due {
             if !has_room {
                 self.put_off.push(slot);
             } else if self.store.get(slot).is_some_and(|record| is_due(record, horizon)) {

@@ -30,16 +30,16 @@ fn part_of(key: u128) -> usize {
 }
 
 impl Sleepers {
-    /// The most memory that it takes for each slot. It takes none until there is a fault.
+    /// The most memory that it takes for each slot. It takes only the first byte until there is a fault.
     pub const BYTES_PER_SLOT: usize = size_of::<u8>() + size_of::<Slot>();
 
     pub fn new(capacity: usize) -> Self {
-        Self {
-            marks: Flat::with_reserve(0, capacity),
-            used: Default::default(),
-            in_order: OnceCell::new(),
-            len: 0,
-        }
+        Self { marks: Flat::zeroed(capacity), used: Default::default(), in_order: OnceCell::new(), len: 0 }
+    }
+
+    /// The first records fall asleep just after a failover, when a worker can least wait for pages.
+    pub fn touch(&mut self) {
+        self.marks.touch();
     }
 
     /// The `new` record has replaced the `old` one among the `records`.
