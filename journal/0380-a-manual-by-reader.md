@@ -8,7 +8,7 @@ Many terms were the code's own: wire, holder, rest, parking, calendar, realm.
 
 ## What was chosen
 
-Five folders, by reader. The four for users have about 36,000 words (`wc -w`, which counts the tables' bars too), and the README under 1,000.
+Five folders, by reader. The four for users came to about 36,000 words (`wc -w`, which counts the tables' bars too), and the README to under 1,000. Pages for later features come on top of that.
 
 | Folder | Words |
 |---|---|
