@@ -1,7 +1,7 @@
 //! Blocks of memory for queues that must be able to grow by megabytes in the middle of a failover.
 //!
-//! The heap is on huge pages, and in a virtual machine the first write to one of those can stop a thread for 5 ms. Chunks
-//! come from a pool of the process's own instead. Another thread keeps some touched in advance, and any beyond those fault in a small page at a time.
+//! A worker has no time to fault so much in, so chunks come from a pool of the process's own.
+//! Another thread keeps some touched in advance, and any beyond those fault in a small page at a time.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::{Mutex, MutexGuard};

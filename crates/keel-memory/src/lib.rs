@@ -8,6 +8,7 @@
 mod append;
 mod chunk;
 mod free_set;
+mod heap;
 mod packet_ref;
 mod pages;
 mod pool;
@@ -22,8 +23,10 @@ use zerocopy::FromZeros;
 
 pub use self::append::{append, append_at, append_between, append_with, overwrite, shorten};
 pub use self::chunk::{CHUNK_BYTES, Chunk};
+pub use self::heap::keep_heap_on_small_pages;
 pub use self::packet_ref::PacketRef;
 use self::pages::PAGE;
+pub use self::pages::Untouched;
 pub use self::pool::{Arrivals, Buffer, Cache, HEADROOM, NoRoom, Pool};
 pub use self::prefetch::{
     prefetch, prefetch_all, prefetch_all_to_write, prefetch_element, prefetch_elements, prefetch_to_write,
@@ -146,5 +149,16 @@ mod tests {
             array.touch();
             assert_eq!(array.iter().filter(|&&word| word == u64::MAX).count(), len);
         }
+    }
+
+    #[test]
+    fn an_array_in_use_is_faulted_in_and_keeps_its_contents() {
+        let (mut array, pages) = Untouched::of(|| Flat::<u8>::zeroed(9 << 20));
+        array[5 << 20] = 7;
+        pages.touch();
+        let mut resident = vec![0; array.len() / PAGE];
+        // SAFETY: the array is mapped, and `resident` has a byte for each of its pages.
+        unsafe { libc::mincore(array.as_mut_ptr().cast(), array.len(), resident.as_mut_ptr()) };
+        assert!(resident.iter().all(|page| page & 1 == 1) && array[5 << 20] == 7);
     }
 }

@@ -3,6 +3,7 @@
 //! Most of a shard's tables are smaller than a huge page, and so would get none if each were mapped by itself. In a virtual
 //! machine, a cache miss on a small page costs twice as much.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::ptr;
 use std::sync::Mutex;
@@ -14,6 +15,33 @@ const REGION: usize = 64 << 20;
 
 /// The addresses that are mapped, and not given out yet.
 static UNUSED: Mutex<Range<usize>> = Mutex::new(0..0);
+
+thread_local! {
+    /// Within [`Untouched::of`], what has been given out on huge pages.
+    static GIVEN: RefCell<Option<Vec<Range<usize>>>> = const { RefCell::new(None) };
+}
+
+/// The pages of some arrays that are in use already, for another thread to fault in.
+pub struct Untouched(Vec<Range<usize>>);
+
+impl Untouched {
+    /// Those of the [`Flat`](crate::Flat)s that `make` makes.
+    pub fn of<T>(make: impl FnOnce() -> T) -> (T, Self) {
+        GIVEN.set(Some(Vec::new()));
+        (make(), Self(GIVEN.take().unwrap_or_default()))
+    }
+
+    /// The arrays may be written or freed meanwhile. Before Linux 5.14 it does nothing.
+    pub fn touch(self) {
+        // A page at a time, since nobody can map memory during the call.
+        for (start, end) in self.0.iter().flat_map(|it| it.clone().step_by(HUGE_PAGE).map(|at| (at, it.end)))
+        {
+            let len = (end - start).min(HUGE_PAGE);
+            // SAFETY: this advice changes no contents, whatever is mapped there by now.
+            unsafe { libc::madvise(ptr::without_provenance_mut(start), len, libc::MADV_POPULATE_WRITE) };
+        }
+    }
+}
 
 /// Zeroed pages that are the caller's alone, for it to unmap: `bytes` on huge ones, and then `reserve` on small ones.
 /// Returns null on failure.
@@ -32,6 +60,7 @@ pub(crate) fn map(bytes: usize, reserve: usize) -> *mut u8 {
     }
     let start = unused.start;
     unused.start += len;
+    GIVEN.with_borrow_mut(|given| given.iter_mut().for_each(|given| given.push(start..start + bytes)));
     // Small pages begin at the boundary that is nearest to the reserve, which wastes less than a megabyte.
     let small = ((start + bytes + HUGE_PAGE / 2) / HUGE_PAGE * HUGE_PAGE).max(start)..unused.start;
     if reserve >= HUGE_PAGE {

@@ -112,6 +112,9 @@ fn run_parts(config: Config, function: Parts) -> Result<()> {
         .buffered_lines_limit(4096)
         .finish(std::io::stderr());
     tracing_subscriber::fmt().with_writer(log).with_ansi(false).with_target(false).init();
+    if let Err(error) = keel_memory::keep_heap_on_small_pages() {
+        warn!("cannot read /proc ({error}), so in a virtual machine a burst may stall a worker; mount it");
+    }
     block_on(serve(config, function))
 }
 

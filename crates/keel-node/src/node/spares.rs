@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
-use keel_memory::Chunk;
+use keel_memory::{Chunk, Untouched};
 use keel_state::{Derived, HashKey, Record, RecordShape, Store, Stores, TableSize};
 use tracing::warn;
 
@@ -75,7 +75,7 @@ enum News {
     /// A worker waits for a table of this size, to resize one of its own.
     Awaited(TableSize),
     /// A worker found no spare, and made its own.
-    Made,
+    Made(Untouched),
     Retired(Box<dyn Table>),
 }
 
@@ -204,7 +204,10 @@ impl Spares {
                     // It is no surplus.
                     continue;
                 }
-                Some(News::Made) => tables += 1,
+                Some(News::Made(pages)) => {
+                    pages.touch();
+                    tables += 1;
+                }
                 Some(News::Retired(store)) if store.size() != size => {
                     (tables, has_memory) = (tables - 1, true)
                 }
@@ -297,9 +300,10 @@ impl<R: Record, D: Derived<R>> Stores<R, D> for Spares {
         let size = size.unwrap_or_else(|| self.shelf().size);
         let spare = self.shelf().take(|it| it == size);
         unbox(spare.unwrap_or_else(|| {
-            // Its pages fault in as they are used: slower for a while, but at once.
-            self.tell(News::Made);
-            self.make(size)
+            // It is used at once. Each page that the keeper has not touched by then stops the worker.
+            let (table, pages) = Untouched::of(|| self.make(size));
+            self.tell(News::Made(pages));
+            table
         }))
     }
 
