@@ -28,10 +28,10 @@ pub(crate) fn slots<R: Record>(fill: &[u8]) -> impl Iterator<Item = Slot> {
 
 /// The slot that a new copy must have reached, if it is to end before a log that is `retained` so far reaches its `bound`.
 ///
-/// That is none until half of the bound is used, and all of them at seven eighths. Going at full speed from the half
-/// would be sooner, but would overload nodes that have just taken on a failed one's packets.
+/// That is none until a quarter of the bound is used, and all of them at seven eighths. Any shorter stretch would overload
+/// nodes that have just taken on a failed one's packets. Before it, they are busy with the records that packets touch.
 pub(crate) fn due_at(slots: usize, retained: usize, bound: usize) -> Slot {
-    let slot = slots * retained.saturating_sub(bound / 2) / (bound * 3 / 8).max(1);
+    let slot = slots * retained.saturating_sub(bound / 4) / (bound * 5 / 8).max(1);
     Slot(slot.min(slots) as u32)
 }
 

@@ -15,7 +15,7 @@ use keel_memory::{Flat, prefetch, prefetch_element};
 use zerocopy::FromZeros;
 
 use crate::lanes::{LANES, Lanes};
-use crate::{MAX_RECORDS, ShardTime, Slot};
+use crate::{MAX_RECORDS, ShardId, ShardTime, Slot};
 
 /// One cache line of alarms.
 const FAN: usize = LANES;
@@ -132,6 +132,13 @@ impl Timers {
         for &(level, group) in self.visited[1..].iter().rev() {
             self.levels[level + 1][group / FAN].0[group % FAN] = self.levels[level][group].earliest(now);
         }
+    }
+
+    /// Gives each shard's sweep a start of its own. Flows that open together lie together, at much the same place in every table, so
+    /// a worker's sweeps would otherwise all find their work at once.
+    pub fn stagger(&mut self, shard: ShardId) {
+        let golden_part = usize::from(shard.0.wrapping_mul(40_503));
+        self.sweep.next_span = (golden_part * self.levels[SPAN_LEVEL].len()) >> u16::BITS;
     }
 
     /// Moves the sweep on, at a pace of one lap in `lap_ms`. Turns off the alarms on its way that are due at `now` and lists their
