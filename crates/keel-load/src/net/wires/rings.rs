@@ -9,8 +9,8 @@ use crate::cards::{Card, Queues, Reader};
 use crate::net::Setup;
 use crate::{Nanos, Side};
 
-/// The most frames that are taken from one ring before the next has its turn.
-const BURST: usize = 512;
+/// A ring that had more frames than this is read again before much is sent.
+const BACKLOG: usize = 512;
 
 pub fn attach(setup: &Setup, cards: &[[Arc<Card>; 2]]) -> Ends {
     // Most bytes come out on the inside. Dealt in this order, no lane gets two of its rings while another has none.
@@ -55,8 +55,9 @@ impl Inlet for Rings {
             if waiting > 0 {
                 let (node, side) = (*card % self.nodes, Side::ALL[*card / self.nodes]);
                 let arrival = Arrival { at: clock(), node: Some(node), side: Some(side) };
-                let _ = receiver.receive(waiting.min(BURST), |frame| each(arrival, frame));
-                more |= waiting > BURST;
+                // All of them, however long the lane's other work takes. A full ring would lose packets that the node is blamed for.
+                let _ = receiver.receive(waiting, |frame| each(arrival, frame));
+                more |= waiting > BACKLOG;
             }
         }
         more
