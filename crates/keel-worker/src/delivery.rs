@@ -1,7 +1,5 @@
 //! Adds up what a worker has got done, for its node to compare with its peers.
 
-use std::time::Duration;
-
 use keel_cluster::Delivery;
 use keel_state::{BurstFunction, Engine, Event};
 
@@ -17,13 +15,9 @@ const HANDLED: [Event; 7] = [
 ];
 const DROPPED_FOR_TIME: [Event; 3] = [Event::DropShed, Event::DropQueuedInStall, Event::DropStale];
 
-/// `busy` is the length of all its rounds.
-pub(crate) fn delivery<F: BurstFunction>(
-    engine: &Engine<F>,
-    busy: Duration,
-    is_overloaded: bool,
-) -> Delivery {
+/// Adds the engine's counts to what the rounds have `measured`.
+pub(crate) fn delivery<F: BurstFunction>(engine: &Engine<F>, measured: Delivery) -> Delivery {
     let sum = |events: &[Event]| events.iter().map(|&event| engine.events().get(event)).sum::<u64>();
     let forbidden: u64 = engine.drops().iter().map(|(_, count)| count).sum();
-    Delivery { handled: sum(&HANDLED) + forbidden, dropped: sum(&DROPPED_FOR_TIME), busy, is_overloaded }
+    Delivery { handled: sum(&HANDLED) + forbidden, dropped: sum(&DROPPED_FOR_TIME), ..measured }
 }

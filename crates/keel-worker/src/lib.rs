@@ -7,7 +7,7 @@
 //! |---|---|
 //! | what the sockets must provide | `io` |
 //! | the order of a round, and what is dropped | `round`, `freshness` |
-//! | what is given up in overload | `overload`, `growth` |
+//! | what is given up in overload | `overload`, `spare_time`, `growth` |
 //! | how paths to other nodes are probed and counted | `probes` |
 //! | how a peer is tested before it is given up | `pings` |
 //! | when a worker counts as slow, and when as hung | `watchdog`, `delivery` |
@@ -22,6 +22,7 @@ mod pings;
 mod probe_kinds;
 mod probes;
 mod round;
+mod spare_time;
 mod watchdog;
 
 pub use io::{Datagram, Io, Read};

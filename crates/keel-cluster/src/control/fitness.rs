@@ -20,6 +20,7 @@ const STRETCH: Duration = Duration::from_millis(400);
 const BAD_STRETCHES: u32 = 3;
 /// One has gone badly if the worker dropped this share of its packets while it was late. What it drops at other times is a peer's fault.
 /// So it has if it made packets wait beyond the hold for this share of the time. Those of the shards that it backs up are dropped elsewhere.
+/// And so it has if it let a ring overflow for as long.
 const MUCH_DROPPED: f64 = 0.1;
 /// A worker has room unless it is late for this share of a stretch.
 const OFTEN_LATE: f64 = 0.25;
@@ -76,6 +77,7 @@ struct Stretch {
     length: Duration,
     late: Duration,
     beyond_hold: Duration,
+    overflowing: Duration,
     busy: Duration,
     handled: u64,
     /// While it was late.
@@ -85,7 +87,7 @@ struct Stretch {
 impl Stretch {
     fn is_bad(&self) -> bool {
         self.dropped as f64 > MUCH_DROPPED * (self.handled + self.dropped) as f64
-            || self.beyond_hold > self.length.mul_f64(MUCH_DROPPED)
+            || self.beyond_hold.max(self.overflowing) > self.length.mul_f64(MUCH_DROPPED)
     }
 
     fn has_room(&self) -> bool {
@@ -105,6 +107,7 @@ impl WorkerCheck {
         let Some(reported_at) = self.reported_at.replace(now) else { return self.counted_at = now };
         self.present.busy += new.busy.saturating_sub(old.busy);
         self.present.handled += new.handled.saturating_sub(old.handled);
+        self.present.overflowing += new.overflowing.saturating_sub(old.overflowing);
         self.hold = report.hold;
         let wait = now.since(reported_at.min(report.read_up_to));
         let is_late = new.is_overloaded || wait > grace;

@@ -23,6 +23,8 @@ struct Loaded {
     deliveries: Vec<Delivery>,
     /// Nodes that stop for 135 ms, and run for 2.
     starved: Vec<usize>,
+    /// Nodes that stop too briefly to be late, and so lose their excess in a ring.
+    stuttering: Vec<usize>,
     ms: u64,
     reported_at: Vec<u64>,
     rounds_ms: Vec<u64>,
@@ -37,6 +39,7 @@ impl Loaded {
             loads,
             deliveries,
             starved: Vec::new(),
+            stuttering: Vec::new(),
             ms: 0,
             reported_at: vec![0; nodes],
             rounds_ms: vec![20; nodes],
@@ -56,9 +59,14 @@ impl Loaded {
                 let handled = if is_stalled { 0 } else { offered.min(capacity) };
                 let delivery = &mut self.deliveries[node];
                 delivery.handled += handled;
-                delivery.dropped += offered - handled;
                 delivery.busy += Duration::from_micros(1000 * handled / capacity);
-                delivery.is_overloaded = offered > capacity;
+                if self.stuttering.contains(&node) {
+                    delivery.overflowing +=
+                        Duration::from_micros(1000 * (offered - handled) / offered.max(1));
+                } else {
+                    delivery.dropped += offered - handled;
+                    delivery.is_overloaded = offered > capacity;
+                }
                 if !is_stalled && self.ms >= self.reported_at[node] + self.rounds_ms[node] {
                     self.reported_at[node] = self.ms;
                     let report = PathReport {
@@ -140,6 +148,17 @@ fn a_node_that_only_load_shows_to_be_slow_stays_out_twice_as_long_each_time() {
         absence / 1000
     });
     assert_eq!(absences, [2, 4, 8]);
+}
+
+#[test]
+fn a_node_whose_rings_overflow_goes_unless_all_do() {
+    let mut it = Loaded::new(4);
+    (it.loads, it.stuttering) = (vec![SLOW; 4], vec![0, 1, 2, 3]);
+    assert!((0..5000).all(|_| (it.run(1), it.reasons(0).is_empty()).1));
+
+    let mut it = Loaded::new(4);
+    (it.loads[2], it.stuttering) = (SLOW, vec![2]);
+    assert!(it.time_until(|it| it.is_out(2)) <= 2000);
 }
 
 #[test]

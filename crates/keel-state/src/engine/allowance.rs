@@ -69,11 +69,13 @@ impl Allowance {
         let kept = 1.0 - seconds * MIX_AVERAGED_S.recip();
         self.mix_packets = self.mix_packets * kept + packets;
         let growth = self.packet_rate / self.mix_packets.max(1.0);
+        // So many are let through in any case. The few that come from outside would otherwise run into debt by chance.
+        let least = LEAST_RATE.max(self.packet_rate / PACKETS_FOR_FLOW as f64);
         for Account { admitted, rate, mix_flows, credit, reserve, .. } in &mut self.sides {
             let admitted = std::mem::take(admitted) as f64;
             *rate += admitted - *rate * seconds;
             *mix_flows = *mix_flows * kept + admitted;
-            let usual = rate.max(*mix_flows * growth).max(LEAST_RATE);
+            let usual = rate.max(*mix_flows * growth).max(least);
             if ratio.is_none() {
                 *credit = (*credit - admitted).max(-usual * SAVED_S);
             }

@@ -1,6 +1,7 @@
 //! One subscriber floods a worker by each way that leads to it, on a clock that only work moves.
 
 mod deficit;
+mod overflows;
 mod surges;
 
 use std::cell::{Cell, RefCell};
