@@ -375,7 +375,6 @@ static size_t receive(uint16_t port, uint16_t queue, const struct rte_mempool *m
     for (size_t at = 0; at < count; at++) {
         struct rte_mbuf *mbuf = mbufs[at];
         if (likely(mbuf->nb_segs == 1 && mbuf->pool == mempool && RTE_MBUF_DIRECT(mbuf) && rte_mbuf_refcnt_read(mbuf) == 1)) {
-            rte_prefetch0(rte_pktmbuf_mtod(mbuf, void *));
             // A loopback hands over the very mbuf that was sent, without freeing it.
             set_ticket(mbuf, 0);
             frames[at] = (struct frame){mbuf, mbuf->data_off - RTE_PKTMBUF_HEADROOM, mbuf->data_len, is_verified(mbuf)};

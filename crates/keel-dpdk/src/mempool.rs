@@ -6,7 +6,7 @@ use std::ffi::{CString, c_uint};
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Result, ensure};
-use keel_memory::{Buffer, Cache, HEADROOM, Pool};
+use keel_memory::{Buffer, Cache, HEADROOM, Pool, prefetch_address_to_write};
 
 use crate::shim::{Calls, Frame, Mbuf, Memory, RawMempool};
 
@@ -119,7 +119,17 @@ pub(crate) unsafe extern "C" fn take(owner: &Mempool, mbufs: *mut Mbuf, count: c
         // SAFETY: they have just been written, and DPDK will not read them.
         unsafe { give(owner, mbufs, taken) };
     }
+    // SAFETY: the same.
+    (0..taken as usize).for_each(|at| prefetch_mbuf(unsafe { *mbufs.add(at) }));
     taken == count
+}
+
+/// An mbuf is two cache lines, and is written each time that it changes hands. By then it has seldom stayed in the cache.
+#[inline(always)]
+pub(crate) fn prefetch_mbuf(mbuf: Mbuf) {
+    [0, 64]
+        .into_iter()
+        .for_each(|line| prefetch_address_to_write(std::ptr::without_provenance::<u8>(mbuf + line)));
 }
 
 fn frame_bytes(mtu: usize) -> usize {

@@ -5,13 +5,15 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrayvec::ArrayVec;
-use keel_memory::{Buffer, Cache, Pool};
+use keel_memory::{Buffer, Cache, Pool, prefetch_element, prefetch_to_write};
 
-use crate::mempool::{Mempool, lend};
+use crate::mempool::{Mempool, lend, prefetch_mbuf};
 use crate::shim::{BURST, Calls, Frame, Mbuf};
 
 /// The bits of a ticket that count its queue's frames: enough for nine years at thirty million a second.
 const TICKET_BITS: u32 = 53;
+/// So much of a frame is prefetched. IPv6 and TCP's options reach into its second cache line.
+const HEADERS: usize = 128;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Queue {
@@ -91,6 +93,8 @@ impl Receiver {
             {
                 buffer.vouch_for_checksum();
             }
+            prefetch_to_write(&buffer, 0);
+            prefetch_element(&buffer, buffer.len().clamp(1, HEADERS) - 1);
             into.push(buffer);
         }
         frames.len()
@@ -129,6 +133,7 @@ impl Sender {
         let Queue { calls, mempool, port, number, devices } = self.queue;
         let burst = frames.drain(..frames.len().min(BURST));
         let mut burst: ArrayVec<_, BURST> = burst.map(|buffer| mempool.frame(buffer)).collect();
+        burst.iter().for_each(|frame| prefetch_mbuf(frame.mbuf));
         // SAFETY: nothing else sends on this queue, and the buffers have been given up.
         let sent = lend(cache, || unsafe {
             (calls.transmit)(port, number, self.ticket, burst.as_mut_ptr(), burst.len())

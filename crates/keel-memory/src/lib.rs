@@ -29,7 +29,8 @@ use self::pages::PAGE;
 pub use self::pages::Untouched;
 pub use self::pool::{Arrivals, Buffer, Cache, HEADROOM, NoRoom, Pool};
 pub use self::prefetch::{
-    prefetch, prefetch_all, prefetch_all_to_write, prefetch_element, prefetch_elements, prefetch_to_write,
+    prefetch, prefetch_address_to_write, prefetch_all, prefetch_all_to_write, prefetch_element,
+    prefetch_elements, prefetch_to_write,
 };
 pub use self::region::Region;
 

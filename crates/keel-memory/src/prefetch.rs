@@ -35,8 +35,9 @@ pub fn prefetch_to_write<T>(array: &[T], index: usize) {
     prefetch_address_to_write(array.as_ptr().wrapping_add(index));
 }
 
+/// The same for any address.
 #[inline(always)]
-pub(crate) fn prefetch_address_to_write<T>(address: *const T) {
+pub fn prefetch_address_to_write<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: it changes nothing that a program can see. The few processors that lack it do nothing.
     unsafe {

@@ -70,12 +70,32 @@ impl Framing {
     }
 }
 
+/// What a router's Ethernet header says of a frame.
+#[derive(Clone, Copy)]
+struct Meaning {
+    side: Side,
+    is_ipv6: bool,
+    /// The node's own IPv4 address on that side.
+    own: Ipv4Addr,
+}
+
+impl Meaning {
+    /// The length of the packet in the frame's payload, unless that is for the node itself.
+    #[inline(always)]
+    fn len_in_transit(self, networks: &[Network; 2], payload: &[u8]) -> Option<usize> {
+        if self.is_ipv6 {
+            return networks[self.side as usize].ipv6_in_transit(payload).map(|(_, packet)| packet.len());
+        }
+        (ipv4::destination(payload) != Some(self.own)).then(|| ipv4::trim(payload).len())
+    }
+}
+
 /// Checks frames and takes the packets out.
 pub struct Ingress {
     networks: [Network; 2],
-    /// By interface, the headers of frames that are to be forwarded: each with its side, and whether it is IPv6's. A router floods
+    /// By interface, the headers of frames that are to be forwarded: each with what it means. A router floods
     /// frames for a node that it has not located. So the destination counts too, or every node would forward its own copy.
-    headers: Vec<KnownHeaders<(Side, bool)>>,
+    headers: Vec<KnownHeaders<Meaning>>,
     realms: RealmNumbers,
     senders: Senders,
     tally: Tally<Counter>,
@@ -132,7 +152,9 @@ impl Ingress {
             let of_family = |is_ipv6| {
                 let networks = self.networks.iter().filter(move |network| network.interface == interface);
                 networks.flat_map(move |network| {
-                    network.headers(is_ipv6).map(move |it| (it, (network.side, is_ipv6)))
+                    network
+                        .headers(is_ipv6)
+                        .map(move |it| (it, Meaning { side: network.side, is_ipv6, own: network.address }))
                 })
             };
             KnownHeaders::new(&Vec::from_iter([false, true].into_iter().flat_map(of_family)))
@@ -291,8 +313,8 @@ impl Ingress {
     #[inline(always)]
     fn packet_in_frame(&self, interface: usize, frame: &[u8]) -> Option<(Side, usize)> {
         let (header, payload) = frame.split_first_chunk()?;
-        let &(side, is_ipv6) = self.headers.get(interface)?.find(header)?;
-        self.networks[side as usize].len_in_transit(is_ipv6, payload).map(|len| (side, len))
+        let meaning = self.headers.get(interface)?.find(header)?;
+        meaning.len_in_transit(&self.networks, payload).map(|len| (meaning.side, len))
     }
 
     /// Where a realm's packet ends, if these `bytes` have one to forward. Their frame and their [`label`] begin at these places.
@@ -371,27 +393,27 @@ impl Ingress {
 /// of the `others` among them are listed.
 #[inline(never)]
 fn unwrap_usual<'a>(
-    usual: Group<(Side, bool)>,
+    usual: Group<Meaning>,
     networks: &[Network; 2],
     frames: impl IntoIterator<Item = impl Into<PacketRef<'a>>>,
     packets: &mut Vec<(Side, PacketRef<'a>)>,
     others: &mut Vec<usize>,
 ) {
-    let packet_in = |frame: &[u8]| {
-        let (header, payload) = frame.split_first_chunk()?;
-        let &(side, is_ipv6) = usual.find(header)?;
-        networks[side as usize].len_in_transit(is_ipv6, payload).map(|len| (side, len))
-    };
-    packets.extend(frames.into_iter().enumerate().map(|(at, frame)| {
-        let mut frame = frame.into();
-        let Some((side, len)) = packet_in(&frame) else {
+    // The frames are first only listed, which leaves each loop few enough values for its registers.
+    let first = packets.len();
+    packets.extend(frames.into_iter().map(|frame| (Side::Inside, frame.into())));
+    for (at, (side, frame)) in packets[first..].iter_mut().enumerate() {
+        if let Some((header, payload)) = frame.split_first_chunk()
+            && let Some(meaning) = usual.find(header)
+            && let Some(len) = meaning.len_in_transit(networks, payload)
+        {
+            *side = meaning.side;
+            frame.narrow(ethernet::HEADER_LEN..ethernet::HEADER_LEN + len);
+        } else {
             std::hint::cold_path();
             others.push(at);
-            return (Side::Inside, frame);
-        };
-        frame.narrow(ethernet::HEADER_LEN..ethernet::HEADER_LEN + len);
-        (side, frame)
-    }));
+        }
+    }
 }
 
 /// Whom an IPv6 frame is for. One to a multicast group may ask for somebody.
@@ -425,13 +447,6 @@ impl Network {
     #[inline(always)]
     fn ipv6_in_transit<'a>(&self, payload: &'a [u8]) -> Option<(Side, &'a [u8])> {
         (self.ipv6_address? != ipv6::addresses(payload)?.1).then(|| (self.side, ipv6::trim(payload)))
-    }
-
-    /// The length of either.
-    #[inline(always)]
-    fn len_in_transit(&self, is_ipv6: bool, payload: &[u8]) -> Option<usize> {
-        let (_, packet) = if is_ipv6 { self.ipv6_in_transit(payload) } else { self.in_transit(payload) }?;
-        Some(packet.len())
     }
 
     /// Gives any other frame to `link`, if it is ARP, neighbour discovery, BFD or BGP.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 
-use keel_memory::Buffer;
+use keel_memory::{Buffer, prefetch_to_write};
 
 use crate::{ShardId, Time};
 
@@ -70,11 +70,13 @@ pub(super) struct Window {
     places: Box<[Option<Parked>]>,
     first: u64,
     next: u64,
+    /// The packets before this have been prefetched.
+    fetched: u64,
 }
 
 impl Window {
     pub fn counting_from(first: u64) -> Self {
-        Self { places: Box::new([None]), first, next: first }
+        Self { places: Box::new([None]), first, next: first, fetched: first }
     }
 
     /// The number that the next packet will get.
@@ -99,6 +101,22 @@ impl Window {
     pub fn places(&mut self) -> (Places<'_>, impl Fn(u64) -> bool + use<>) {
         let (first, span) = (self.first, self.next - self.first);
         (Places(&mut self.places), move |number: u64| number.wrapping_sub(first) < span)
+    }
+
+    /// Prefetches the headers of the packets up to some `further` after the one that has this `number`, each of them once.
+    #[inline]
+    pub fn prefetch_beyond(&mut self, number: u64, further: usize) {
+        let (start, end) =
+            (self.fetched.max(self.first), number.saturating_add(further as u64).min(self.next));
+        if (self.first..self.next).contains(&number) && start < end {
+            let mut places = Places(&mut self.places);
+            for number in start..end {
+                if let Some(Parked { packet: Stored::InBuffer(frame), .. }) = places.at(number) {
+                    prefetch_to_write(frame, 0);
+                }
+            }
+            self.fetched = end;
+        }
     }
 
     /// Clears its front of gaps, and takes the packet that is then first if it `is_passed_over`. That is given its number too, and how many

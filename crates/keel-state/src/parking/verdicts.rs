@@ -20,6 +20,9 @@ const REORDERING: Duration = Duration::from_millis(20);
 const SHUFFLED: Duration = Duration::from_micros(250);
 /// Or else once so many more have been parked, as when its shard has stalled.
 const LONGEST_WINDOW: usize = 1 << 14;
+/// A read's verdicts are for packets that were parked at about one time. Each is on another page, and misses of the TLB overlap only in a
+/// short loop. So the first verdict has so many packets prefetched.
+const AHEAD: usize = 256;
 /// So many packets go to the wire together, while they are in the cache.
 const APPROVED_AT_ONCE: usize = 128;
 /// The most buffers that are kept for use again.
@@ -37,7 +40,11 @@ impl Parking {
         output: &mut impl Output,
     ) -> Result<(), Malformed> {
         let _stage = Stage::Verdict.enter();
-        self.has_had_verdicts = true;
+        if !std::mem::replace(&mut self.has_had_verdicts, true)
+            && let Ok(Some(first)) = Verdict::read(&mut { *datagram })
+        {
+            self.window.prefetch_beyond(first.number, AHEAD);
+        }
         while Verdict::is_next(datagram) {
             if let Some((verdict, frame, stale_at)) = self.approve_usual(now, datagram, tally, &way_out) {
                 self.send(verdict, frame, stale_at, tally, &mut way_out, output);
