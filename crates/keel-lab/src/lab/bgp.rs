@@ -5,7 +5,6 @@ use std::fs;
 use anyhow::Result;
 use ipnet::{IpNet, Ipv6Net};
 
-use super::router::{daemon, role};
 use crate::addresses::{AUTONOMOUS_SYSTEM, Side, router_asn};
 use crate::cluster::Cluster;
 use crate::system::{Namespace, command, wait};
@@ -36,8 +35,8 @@ protocol bgp {{
     networks(cluster, side).map(of_family).collect()
 }
 
-pub(super) fn start_frr(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
-    let folder = cluster.site().path(&format!("{}.frr", role(side)));
+pub(super) fn start_frr(cluster: &Cluster, router: &Namespace, side: Side, role: &str) -> Result<()> {
+    let folder = cluster.site().path(&format!("{role}.frr"));
     fs::create_dir(&folder)?;
     let path = |name: &str| folder.join(name).display().to_string();
     let vtysh = |words: [&str; 2]| router.run(command("vtysh").args(["--vty_socket", &path("")]).args(words));
@@ -53,9 +52,9 @@ pub(super) fn start_frr(cluster: &Cluster, router: &Namespace, side: Side) -> Re
         let has_socket = router.run(command(&words[0]).arg("--help"))?.contains("--bfdctl");
         words.extend(has_socket.then(|| format!("--bfdctl={}", path("bfdd.sock"))));
         let its = if name == "bgpd" {
-            daemon(cluster.site(), side)
+            cluster.site().daemon(role)
         } else {
-            cluster.site().daemon(&format!("{}-{name}", role(side)))
+            cluster.site().daemon(&format!("{role}-{name}"))
         };
         its.start_hurried(router, &words)?;
         wait::until(&format!("{name} to start"), || {

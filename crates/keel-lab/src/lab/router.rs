@@ -43,7 +43,7 @@ pub(crate) fn build(cluster: &Cluster, side: Side) -> Result<()> {
     match cluster.bgp() {
         None => start_bird(cluster, &router, side, &static_routes(cluster, &router, side)?),
         Some(Routing::Bird) => start_bird(cluster, &router, side, &super::bgp::for_bird(cluster, side)),
-        Some(Routing::Frr) => super::bgp::start_frr(cluster, &router, side),
+        Some(Routing::Frr) => super::bgp::start_frr(cluster, &router, side, role(side)),
     }
 }
 
@@ -70,7 +70,7 @@ pub(crate) fn daemon(site: &Site, side: Side) -> Daemon {
 }
 
 /// No role has a hyphen, or two labs' namespaces could have the same name.
-pub(super) fn role(side: Side) -> &'static str {
+fn role(side: Side) -> &'static str {
     match side {
         Side::Inside => "irouter",
         Side::Outside => "orouter",
