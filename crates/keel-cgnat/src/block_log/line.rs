@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use anyhow::{Context, Result};
 use jiff::Timestamp;
 use keel_functions::{
-    AddressRange, BlockEvent, Checkpoint, Era, Extent, Happening, LogEntry, Plan, Realm, Serial,
+    AddressRange, BlockEvent, Checkpoint, Era, Extent, Happening, LogEntry, Plan, Realm, Serial, Stretch,
     SubscriberName,
 };
 use keel_state::{ShardId, Since};
@@ -83,6 +83,9 @@ struct CheckpointLine {
     #[serde(default)]
     peers_ahead_ms: i64,
     addresses: Vec<AddressRange>,
+    /// More of them, in a cluster with lanes.
+    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
+    stretch: Option<Stretch>,
     first_port: u16,
     port_block: u32,
     /// `cluster.shards`, or 0 where an earlier version wrote the line.
@@ -115,6 +118,7 @@ pub(super) fn write(
         }) => {
             let era = Some(era).filter(|&era| era != Era::first(last.log_ms));
             let [first_port, last_port] = plan.first_block().context("there are no blocks")?;
+            let (addresses, stretch) = plan.addresses_in_short(shard);
             serde_json::to_vec(&CheckpointLine {
                 checkpoint: timestamp(time_ms),
                 log: last.log_ms,
@@ -124,7 +128,8 @@ pub(super) fn write(
                 era_after: era.map(|era| era.after),
                 skew_ms,
                 peers_ahead_ms,
-                addresses: plan.addresses_of(shard),
+                addresses,
+                stretch,
                 first_port,
                 port_block: u32::from(last_port - first_port) + 1,
                 shards: plan.shards(),
@@ -322,6 +327,7 @@ impl BlockFinder {
 impl CheckpointLine {
     fn has(&self, address: Ipv4Addr) -> bool {
         self.addresses.iter().any(|range| range.contains(address))
+            || self.stretch.as_ref().is_some_and(|stretch| stretch.contains(address))
     }
 
     /// The first and the last port of the shard's block that `external` is in, if there is one.
@@ -379,6 +385,35 @@ fn ms(time: Timestamp) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_checkpoint_is_short_and_names_its_shards_addresses_however_lanes_scatter_them() {
+        let ipv6 = "ipv6 = { icmp_source = '2001:db8::1', prefixes = [{ prefix = '2001:db8::/40', subscriber_length = 56 }] }";
+        for more in ["", ipv6, "nat.placement.lanes = false"] {
+            let pool = "nat.pool = ['198.18.0.9-198.18.250.77', '203.0.113.0/24']";
+            let file = format!("subscribers.prefixes = ['100.64.0.0/10']\n{pool}\n{more}");
+            let plan = Plan::new(toml::from_str(&file).unwrap(), 48).unwrap();
+            for shard in [0, 17, 47].map(ShardId) {
+                let (last, era) = (Serial { log_ms: 1, number: 0 }, Era::first(1));
+                let checkpoint =
+                    Checkpoint { time_ms: 2, last, punctual_from_ms: 1, era, skew_ms: 0, peers_ahead_ms: 0 };
+                let mut line = Vec::new();
+                write(&mut line, &plan, "", shard, LogEntry::Checkpoint(checkpoint)).unwrap();
+                assert!(line.len() < 512, "{} bytes with {more}", line.len());
+                let read: CheckpointLine = serde_json::from_slice(&line).unwrap();
+                for address in [[198, 18, 0, 0], [203, 0, 100, 0]]
+                    .into_iter()
+                    .flat_map(|it| (Ipv4Addr::from(it)..).take(1 << 16))
+                {
+                    assert_eq!(
+                        read.has(address),
+                        plan.shard_of_external(address) == Some(shard),
+                        "{address}"
+                    );
+                }
+            }
+        }
+    }
 
     #[test]
     fn format_sample() {

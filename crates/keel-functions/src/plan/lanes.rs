@@ -6,7 +6,9 @@
 
 use std::net::Ipv4Addr;
 
-use crate::SubscriberId;
+use serde::{Deserialize, Serialize};
+
+use crate::{AddressRange, SubscriberId};
 
 pub(super) const LANES: usize = 256;
 /// The most addresses in the founding pool of a cluster with lanes. Each takes a word in the plan.
@@ -56,7 +58,7 @@ pub(super) fn further_shifts(length: u8) -> impl Iterator<Item = u32> {
 }
 
 /// How the external addresses of one cluster lie in lanes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct PoolLanes {
     /// So many low bits do not count, and that many neighbours share a lane.
     pub block_bits: u32,
@@ -73,7 +75,7 @@ impl PoolLanes {
 
     #[inline(always)]
     pub fn of(self, address: Ipv4Addr) -> u8 {
-        let block = address.to_bits() >> self.block_bits;
+        let block = address.to_bits().wrapping_shr(self.block_bits);
         if self.as_subscribers { of_subscriber(block as u16) } else { block as u8 }
     }
 
@@ -86,5 +88,22 @@ impl PoolLanes {
     #[inline(always)]
     pub fn within_block(self) -> u32 {
         (1 << self.block_bits) - 1
+    }
+}
+
+/// A shard's part of the founding pool, in a few bytes however many pieces it has. The log of port blocks stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub(super) pool: Vec<AddressRange>,
+    pub(super) lanes: PoolLanes,
+    /// Its first and its last address, in the order of lanes and then of addresses.
+    pub(super) ends: [Ipv4Addr; 2],
+}
+
+impl Stretch {
+    /// Whether the shard has an address.
+    pub fn contains(&self, address: Ipv4Addr) -> bool {
+        let [first, last, place] = [self.ends[0], self.ends[1], address].map(|it| (self.lanes.of(it), it));
+        (first..=last).contains(&place) && self.pool.iter().any(|range| range.contains(address))
     }
 }

@@ -3,8 +3,11 @@
 use ipnet::{IpNet, Ipv4Net, Ipv4Subnets};
 use keel_state::ShardId;
 
-use super::Plan;
+use super::{Plan, Stretch};
 use crate::AddressRange;
+
+/// A stretch takes as much room as so many ranges, beside those of its pool.
+const RANGES_IN_STRETCH: usize = 8;
 
 impl Plan {
     /// The fewest prefixes that cover a shard's external addresses and no others. None without NAT.
@@ -33,6 +36,18 @@ impl Plan {
         let pools = pools.flat_map(|range| Ipv4Subnets::new(range.first(), range.last(), 0)).map(IpNet::V4);
         let is_public = |prefix: &IpNet| self.nat.is_none() || prefix.addr().is_ipv6();
         pools.chain(self.policy().subscriber_prefixes().into_iter().filter(is_public)).collect()
+    }
+
+    /// The same as [`addresses_of`](Self::addresses_of), with the founding ones as a stretch if that is shorter.
+    pub fn addresses_in_short(&self, shard: ShardId) -> (Vec<AddressRange>, Option<Stretch>) {
+        let short = self.nat.as_ref().and_then(|nat| {
+            let (numbers, pool) = (self.sharding.addresses_of(shard), nat.pool.addresses().to_vec());
+            let ends = [numbers.start, numbers.end - 1].map(|number| nat.pool.get(number));
+            let stretch = Stretch { lanes: nat.pool.lanes()?, pool, ends };
+            let is_shorter = stretch.pool.len() + RANGES_IN_STRETCH < self.prefixes_of(shard).len();
+            is_shorter.then(|| (AddressRange::runs(nat.added_to(shard)), Some(stretch)))
+        });
+        short.unwrap_or_else(|| (self.addresses_of(shard), None))
     }
 
     /// All the addresses that a shard has ever had, those that were added or retired included.
