@@ -8,8 +8,7 @@ use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
-use crate::plan::MOST_ADDRESSES_IN_LANES;
-use crate::settings::Pin;
+use crate::settings::{Pin, Placement};
 use crate::{
     AddressRange, Bypass, ClassSettings, Filtering, FirewallSettings, Forward, Ipv6Settings, Mapping,
     OneToOne, PoolSettings, RealmSettings, Rule, Settings, SubscriberSettings, Timeouts,
@@ -158,7 +157,10 @@ impl Policy {
                 filtering: Some(nat.filtering),
                 pools: nat.pools.clone(),
                 exclude: nat.exclude.clone(),
-                lanes: nat.placement.as_ref().map_or(pool.len() <= MOST_ADDRESSES_IN_LANES, |it| it.lanes),
+                lanes: nat
+                    .placement
+                    .as_ref()
+                    .map_or(pool.len() <= Placement::MOST_ADDRESSES_IN_LANES, |it| it.lanes),
                 founding_pool,
                 added: Vec::new(),
                 retired: Vec::new(),

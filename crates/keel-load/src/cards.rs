@@ -4,9 +4,10 @@
 //! finds no room. It outlives the node's process, whose successor connects to it again. The node has a queue for each
 //! worker, and if it is Keel a last one for its control thread.
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use keel_io::wait_readable;
 use keel_memif::Control;
 use keel_memif::server::{Incoming, Listener, Receiver, Sender};
 use keel_packet::ethernet;
+use keel_packet::rss::Rss;
 use nix::poll::{PollFd, PollFlags, ppoll};
 
 use crate::headers::{self, pick};
@@ -28,6 +30,8 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(20);
 /// How long a dead node's memory is kept after its successor has connected. Freeing it takes tens of milliseconds, which
 /// must not fall to a thread that carries packets.
 const LINGER: Duration = Duration::from_secs(1);
+/// Between looks at the key and the table that a node has written.
+const LOOK_FOR_RSS: Duration = Duration::from_millis(50);
 /// A ring is held for microseconds, and going to sleep on its lock would cost more.
 const SPINS: usize = 2000;
 
@@ -93,6 +97,26 @@ pub fn listen(socket: &Path, steerings: &[Steering]) -> Result<Vec<Arc<Card>>> {
     Ok(cards)
 }
 
+/// Gives a node's inside and outside cards what it writes to its `wire.rss_file`, until they are dropped.
+pub fn follow_rss(file: PathBuf, cards: &[Arc<Card>; 2]) -> std::io::Result<()> {
+    let (cards, mut last) = (cards.each_ref().map(Arc::downgrade), String::new());
+    let follow = move || {
+        while let [Some(inside), Some(outside)] = cards.each_ref().map(|card| card.upgrade()) {
+            let text = std::fs::read_to_string(&file).unwrap_or_default();
+            if text != last {
+                let mut sides: BTreeMap<String, Rss> = toml::from_str(&text).unwrap_or_default();
+                for (name, card) in [("inside", &inside), ("outside", &outside)] {
+                    card.set_hasher(sides.remove(name).and_then(Hasher::new));
+                }
+                last = text;
+            }
+            drop((inside, outside));
+            std::thread::sleep(LOOK_FOR_RSS);
+        }
+    };
+    std::thread::Builder::new().name("rss".into()).spawn(follow).map(drop)
+}
+
 fn connect(incoming: Incoming, cards: &[Weak<Card>]) -> Result<()> {
     let find = |id: u32| cards.get(id as usize).and_then(Weak::upgrade);
     let link = incoming.handshake(|id, _| find(id).map(drop).ok_or(format!("the lab has no memif {id}")))?;
@@ -133,7 +157,7 @@ impl Card {
         }
     }
 
-    pub(crate) fn set_hasher(&self, hasher: Option<Hasher>) {
+    fn set_hasher(&self, hasher: Option<Hasher>) {
         *lock(&self.hasher) = hasher.map(Arc::new);
         self.hashers.fetch_add(1, Relaxed);
     }

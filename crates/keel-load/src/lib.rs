@@ -22,7 +22,7 @@ mod lane;
 mod listing;
 pub mod net;
 mod record;
-pub mod rss;
+mod rss;
 mod scenario;
 mod survival;
 mod timeline;

@@ -11,8 +11,6 @@ use serde::{Deserialize, Serialize};
 use crate::{AddressRange, SubscriberId};
 
 pub(super) const LANES: usize = 256;
-/// The most addresses in the founding pool of a cluster with lanes. Each takes a word in the plan.
-pub(crate) const MOST_ADDRESSES: u64 = 1 << 20;
 /// A larger pool changes lane less often than at every address, so that it takes no more routes than about this.
 const MOST_BLOCKS: u64 = 4096;
 /// An IPv4 subscriber's lane is the XOR of its address, shifted right by each of these. Of all such sets within the low 16 bits, this

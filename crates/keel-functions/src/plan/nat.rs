@@ -8,14 +8,14 @@ use keel_state::{ShardId, Side};
 
 use super::check::{self, error};
 use super::founding_pool::FoundingPool;
-use super::lanes::{self, PoolLanes};
+use super::lanes::PoolLanes;
 use super::pools::{PoolId, Pools};
 use super::range_map::RangeMap;
 use super::reserved::Reserved;
 use super::sharding::MAX_ADDRESSES;
 use super::{Addresses, SettingsError, Sharding};
 use crate::reserve::Reserve;
-use crate::{AddressRange, Bypass, NatSettings, Policy};
+use crate::{AddressRange, Bypass, NatSettings, Placement, Policy};
 
 #[derive(Debug)]
 pub(crate) struct NatPlan {
@@ -73,9 +73,10 @@ impl NatPlan {
             let remedy = format!("shrink it, or raise `cluster.shards` from {shards} to {least_shards}");
             return Err(error("nat.pool", problem, remedy));
         }
-        if policy.nat.lanes && len > lanes::MOST_ADDRESSES {
+        if policy.nat.lanes && len > Placement::MOST_ADDRESSES_IN_LANES {
             let problem = format!("is true, but `nat.pool` has {len} addresses");
-            let remedy = format!("set it to false, or shrink the pool to {}", lanes::MOST_ADDRESSES);
+            let remedy =
+                format!("set it to false, or shrink the pool to {}", Placement::MOST_ADDRESSES_IN_LANES);
             return Err(error("nat.placement.lanes", problem, remedy));
         }
         let first_port = check::count("nat.first_port", settings.first_port.into(), usize::MAX)?;

@@ -28,6 +28,8 @@ pub struct Placement {
 }
 
 impl Placement {
+    /// The most addresses in the founding pool of a cluster with lanes. Each takes a word in the plan.
+    pub(crate) const MOST_ADDRESSES_IN_LANES: u64 = 1 << 20;
     /// The fixed setting that a cluster with lanes has.
     pub const LANES: &str = "nat.placement.lanes";
 }

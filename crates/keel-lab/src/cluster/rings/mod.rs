@@ -111,7 +111,7 @@ impl Cluster {
         let peers = Steering::ByPort(config.node.port);
         let cards = cards::listen(&socket(self.site.directory(), node), &[inside, outside, peers])?;
         let sides = Side::ALL.map(|side| cards[side as usize].clone());
-        config.wire.rss_file.iter().try_for_each(|file| keel_load::rss::follow(file.clone(), &sides))?;
+        config.wire.rss_file.iter().try_for_each(|file| cards::follow_rss(file.clone(), &sides))?;
         Ok(Cards { sides, peers: cards[PEERS].clone() })
     }
 }
