@@ -20,4 +20,19 @@ The wire and the cipher are left out. They cost about the same in every row, so 
 
 ## Not mended
 - A flow that shares its port (`mapping = "endpoint-independent"`) costs twice a plain one: 1,410 to 1,640 ns against 730. It has two records, and ends by a transaction.
-- The flow log, `keel flows`, `keel who` and `keel apply` were not timed.
+- The flow log was not timed again. [Its cost](../docs/dev/block-log.md#what-the-flow-log-costs) is still bounded by its hand-over, at 130,000 flows a second for each worker.
+
+## The commands
+One run each, against three nodes that held 2 million flows and opened 125,000 a second. No packet was lost meanwhile.
+
+| Command | Seconds |
+|---|---|
+| `keel flows`, for one subscriber or one port | 0.03 to 0.06 |
+| With a filter that nothing matches | 0.3 |
+| All 2 million, as text and as JSON | 4.1 and 5.3 |
+| `keel who`, about now, which waits for a checkpoint | 0.5 |
+| `keel who --file`, with 100 questions | 1.0 |
+| With 10,000 | Stopped after 10. About a minute, by the last two rows |
+| `keel apply`, of 1,000 rules and 100 classes with 28,000 lines of changes | 0.4 to 0.6 |
+
+The worst is a file of questions. Each is searched for by itself, four at a time so as to spare the disks. Those about one address and hour could share a search.

@@ -70,10 +70,16 @@ fn a_ports_rest_counts_from_its_flows_end_however_late_expiry_gets_to_that() {
 
 #[test]
 fn a_table_that_has_room_for_its_flows_and_their_rests_refuses_none_as_it_first_fills() {
-    let mut rig = Rig::new("timeouts.udp_s = 0.5\nnat.port_rest_s = 1\nflows.max = 3400");
+    let mut rig = Rig::new(
+        "timeouts.udp_s = 0.5
+         nat = { port_rest_s = 1, pool = ['198.18.0.0/28'] }
+         subscribers.max = 10000
+         flows.max = 3400",
+    );
+    // Subscribers and ports are far from short, or expiry would be exact from the start. Each flow is its subscriber's only one, and so may use the reserve.
     // They need 3,000 records, and take 3,200 with their grace.
     for number in 0..8000 {
-        let from = subscriber(number % 1000, 2000 + number as u16);
+        let from = subscriber(number, 2000);
         assert_eq!(rig.open(from).err(), None, "flow {number}");
         rig.wait(0.0005);
     }
