@@ -31,7 +31,8 @@ The shifts are the best of all 128 sets with 0 and 8, by how many subscribers it
 With `[ipv6]` it must have the subscribers' own lanes, because the outside's card has one key and one table for both families, and the bits of the key for IPv4 also see an IPv6 prefix. That costs a route for each address.
 IPv6 also needs a card that hashes one address alone: the bits of a key that see the second 32 bits of a prefix see an IPv4 packet's other address.
 
-**A realm's subscriber** has the lane of its IPv4 address, since no card hashes a VLAN. Many realms with the same few addresses therefore crowd into few shards, and such a cluster should be founded without lanes.
+**A realm's subscriber** has the lane of its IPv4 address, since no card hashes a VLAN. With a VLAN for each customer, all of whom use 192.168.1.2, that put every subscriber in one shard.
+So only the first 32 realms to enter have lanes, and the rest are hashed as before. The list is stored, since no flow can change shard. A rule by the size of a realm's prefixes would miss those that list all of 192.168.0.0/16.
 
 ## The card
 A node tries each of its plan's keys on 16,384 addresses of each family, gives each entry to the worker with most of it, and takes the best if that gets two thirds right. So one piece of code serves lanes, old pools, sequential layouts and shards that were moved for load.

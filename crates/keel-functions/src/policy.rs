@@ -14,6 +14,9 @@ use crate::{
     OneToOne, PoolSettings, RealmSettings, Rule, Settings, SubscriberSettings, Timeouts,
 };
 
+/// No card hashes a VLAN, so an address has one lane in all of these. Many more with the same few addresses would crowd a few shards.
+const MOST_REALMS_IN_LANES: usize = 32;
+
 /// One version of those settings, for the whole cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -52,6 +55,9 @@ pub(crate) struct Subscribers {
     pub realms: Vec<RealmSettings>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pinned: Vec<Pin>,
+    /// A realm joins these only as it enters, and stays until it leaves, since no flow may change shard.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub realms_in_lanes: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,7 +135,7 @@ impl Policy {
         let [pool, excluded] = [&nat.pool, &nat.exclude].map(|it| Addresses::union(it.iter().copied()));
         let founding_pool =
             if nat.exclude.is_empty() { nat.pool.clone() } else { pool.without(&excluded).to_vec() };
-        Self {
+        let mut policy = Self {
             version: 0,
             rejudge: false,
             subscribers: Subscribers {
@@ -143,6 +149,7 @@ impl Policy {
                 classes: subscribers.classes.clone(),
                 realms: subscribers.realms.clone(),
                 pinned: Vec::new(),
+                realms_in_lanes: Vec::new(),
             },
             flows: Flows { max: flows.max, inbound_share: flows.inbound_share },
             timeouts: timeouts.clone(),
@@ -170,7 +177,20 @@ impl Policy {
             firewall: firewall.clone(),
             log: Log { enabled: log.is_enabled(), backlog: log.is_enabled().then_some(log.backlog) },
             ipv6: ipv6.clone(),
+        };
+        match nat.placement.as_ref().and_then(|it| it.realms_in_lanes.as_ref()) {
+            Some(listed) => policy.give_lanes(listed, |_| false),
+            None => policy.give_lanes(&[], |_| true),
         }
+        policy
+    }
+
+    /// Gives lanes to those of its realms that `had` them, and then to those that are new, while there is room.
+    pub(crate) fn give_lanes(&mut self, had: &[u32], is_new: impl Fn(u32) -> bool) {
+        let realms = || self.subscribers.realms.iter().map(|realm| realm.id).filter(|_| self.nat.lanes);
+        let kept = had.iter().copied().filter(|id| realms().any(|it| it == *id));
+        let new = realms().filter(|&id| is_new(id));
+        self.subscribers.realms_in_lanes = kept.chain(new).take(MOST_REALMS_IN_LANES).collect();
     }
 
     /// The same for a cluster that was founded with `pool`, and has no other addresses yet.
@@ -186,6 +206,7 @@ impl Policy {
     /// The same for a cluster that was founded with lanes, or without.
     pub fn with_lanes(mut self, lanes: bool) -> Self {
         self.nat.lanes = lanes;
+        self.subscribers.realms_in_lanes.retain(|_| lanes);
         self
     }
 
@@ -209,6 +230,7 @@ impl Policy {
             classes,
             realms,
             pinned: _,
+            realms_in_lanes: _,
         } = subscribers;
         settings.subscribers = SubscriberSettings {
             prefixes,

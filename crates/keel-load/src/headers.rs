@@ -8,6 +8,7 @@ use crate::frame::End;
 
 const TCP: u8 = 6;
 const UDP: u8 = 17;
+const VLAN: u16 = 0x8100;
 
 /// Its top 16 bits choose a flow's node, the next 16 its queue, and the lowest the source port of its tunnel.
 #[inline]
@@ -31,6 +32,8 @@ pub(crate) fn hash_of_frame(frame: &[u8]) -> u64 {
 
 /// The ends that a card's RSS sees. Only IPv4's TCP and UDP have ports here.
 pub(crate) fn ends(frame: &[u8]) -> Option<[SocketAddr; 2]> {
+    // Without its first four bytes, a tagged frame has its EtherType and its packet where an untagged one does.
+    let frame = if ethernet::parse(frame)?.ether_type == VLAN { frame.get(4..)? } else { frame };
     let (source, destination) = ip::addresses(ip_packet(frame).or_else(|| ipv6_packet(frame))?).ok()?;
     let (from, to) = ip_packet(frame).and_then(ports).unwrap_or_default();
     Some([(source, from).into(), (destination, to).into()])

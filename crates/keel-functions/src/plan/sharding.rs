@@ -33,6 +33,8 @@ pub(crate) struct Sharding {
     addresses: u64,
     /// Subscribers are put on addresses in the order of their [lanes]. Otherwise they go by the [stride] and the rows.
     has_lanes: bool,
+    /// The realms whose subscribers are too.
+    realms_in_lanes: Vec<u32>,
     /// `shards / addresses` in units of 2^-64, rounded up: near enough to multiply by instead of dividing.
     share: u128,
     /// `1 / addresses` and `stride / addresses` as [places](Place), and the former in units of 2^-32. All are rounded up.
@@ -59,6 +61,7 @@ impl Sharding {
             shards: shards.into(),
             addresses,
             has_lanes,
+            realms_in_lanes: Vec::new(),
             share,
             per_address: Place::of(1, addresses).0,
             per_subscriber: Place::of(stride, addresses).0,
@@ -66,6 +69,10 @@ impl Sharding {
             rows,
             firsts,
         }
+    }
+
+    pub fn with_realms_in_lanes(self, realms: &[u32]) -> Self {
+        Self { realms_in_lanes: realms.to_vec(), ..self }
     }
 
     pub fn shards(&self) -> usize {
@@ -140,10 +147,11 @@ impl Sharding {
         if !self.has_lanes {
             return self.at(self.place_of_subscriber(hash));
         }
-        let lane = match subscriber.to_bits() {
-            // No card hashes a VLAN.
-            stand_in if stand_in >> 32 <= Realm::HIGHEST.into() => lanes::of_subscriber(stand_in as u16),
-            _ if length < lanes::SHORTEST_PREFIX => (hash >> 8) as u8,
+        let lane = match (subscriber.to_bits() >> 32) as u32 {
+            realm @ ..=Realm::HIGHEST if self.realms_in_lanes.contains(&realm) => {
+                lanes::of_subscriber(subscriber.to_bits() as u16)
+            }
+            top if top <= Realm::HIGHEST || length < lanes::SHORTEST_PREFIX => (hash >> 8) as u8,
             _ => lanes::of_prefix(subscriber, length),
         };
         self.of_address(self.address_in(lane, hash as u8))

@@ -14,6 +14,9 @@ pub struct Placement {
     /// Subscribers and addresses are dealt by lane, so that a card can tell their worker. A file without this table has lanes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) lanes: bool,
+    /// The realms whose subscribers have lanes too. By default they are the first that the file lists.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) realms_in_lanes: Option<Vec<u32>>,
     /// `cluster.shards`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) shards: Option<u16>,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
-use keel_functions::{DropReason, Middlebox, Plan, Wide};
+use keel_functions::{DropReason, Middlebox, Plan, Policy, Realm, Wide};
 use keel_state::{NetworkFunction, ShardId, Side};
 
 use crate::rig::{Rig, settings};
@@ -130,4 +130,30 @@ fn a_cluster_without_lanes_has_its_subscribers_and_addresses_where_they_always_w
     assert!(own.eq(Ipv4Addr::new(198, 18, 0, 22)..=Ipv4Addr::new(198, 18, 0, 42)));
     let shards = [1, 2, 3].map(|host| old.shard_of_subscriber(Ipv4Addr::new(100, 64, 0, host)).0);
     assert_eq!(shards, [29, 11, 41]);
+}
+
+#[test]
+fn many_realms_with_one_address_are_spread_and_none_moves_when_others_come_and_go() {
+    let file = |realms: std::ops::Range<u32>| {
+        let realms =
+            Vec::from_iter(realms.map(|id| format!("{{ id = {id}, prefixes = ['192.168.1.0/24'] }}")));
+        settings(&format!("nat.pool = ['198.18.0.0/24']\nsubscribers.realms = [{}]", realms.join(", ")))
+    };
+    let shards = |plan: &Plan, realms: std::ops::Range<u32>| {
+        let host = |id| Realm::stand_ins(id, Ipv4Addr::new(192, 168, 1, 2).into()).addr();
+        Vec::from_iter(realms.map(|id| plan.shard_of_inside(host(id)).unwrap()))
+    };
+    let running = Plan::new(file(1..2001), 16).unwrap();
+    let (_, most) = least_and_most(shards(&running, 1..2001).into_iter(), 16);
+    assert!(most < 190, "{most} in one shard, where 125 would be even");
+
+    let steps = Policy::steps(&running, &Plan::new(file(20..2100), 16).unwrap()).unwrap();
+    let next = running.with_policy(steps.last().unwrap()).unwrap();
+    assert_eq!(shards(&next, 20..2001), shards(&running, 20..2001));
+    assert_eq!(shards(&next, 2001..2020), shards(&running, 1..20), "newcomers get the lanes that were left");
+
+    let mut shown = next.settings();
+    shown.nat.placement = Some(next.placement());
+    let rebuilt = Plan::new(toml::from_str(&toml::to_string(&shown).unwrap()).unwrap(), 16).unwrap();
+    assert_eq!(shards(&rebuilt, 20..2100), shards(&next, 20..2100));
 }

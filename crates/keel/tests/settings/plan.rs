@@ -101,7 +101,7 @@ fn fixed_ports_are_shown_as_they_were_applied() {
 fn placed() -> Table {
     toml! {
         nat.pool = ["198.18.0.0/24", "198.18.1.0/31"]
-        nat.placement = { lanes = true, shards = 48, founding_pool = ["198.18.0.0/24"], added = { "198.18.1.0/31" = 7 }, pinned = [{ subscribers = ["100.64.9.0/24"], shards = [7] }] }
+        nat.placement = { lanes = true, realms_in_lanes = [], shards = 48, founding_pool = ["198.18.0.0/24"], added = { "198.18.1.0/31" = 7 }, pinned = [{ subscribers = ["100.64.9.0/24"], shards = [7] }] }
     }
 }
 
