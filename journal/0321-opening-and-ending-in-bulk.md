@@ -19,6 +19,33 @@ Its caches and sibling thread were shared with compilers, and one build took fro
 
 From first to last it was 1,227 and 1,082 in the last run, and 1,043 and 852 in an earlier one, before the last row. **Traffic like Harborline's gained nothing:** 238 ns a packet before and 244 after.
 
+## In a cluster
+`new-flows.toml` on three nodes with one worker each, on memif, `direct`, `--scale 0.333`, for 3 s after the warm-up. The two builds took turns on a Zen 3 that ran nothing else, though its host kept its CPUs waiting for 4 to 14 s of each turn.
+Each pace followed from the last one's result. The figures are millions of flows a second for a core, with the share refused where it was over 1%.
+
+| Build | Pace: rate |
+|---|---|
+| `dbe260c5` | 2.41: 0.325; 2.6: 0.353; 2.7: 0.360; **2.78: 0.377**; 2.8: 0.379 (2%) and 0.369 (26%) |
+| `ecef3ac2` | 2.82: 0.416; 3.04: 0.461; **3.27: 0.491**, 0.493 (12%) and 0.384 (30%); 3.39: 0.467 (19%); 3.52: 0.476 (18%); 3.79: 0.332 (47%); 4.4: void |
+
+**That is 1.30 times, and the aim was 1.6.** At the same pace the nodes took 2,434 MB against 2,405. No refusal was `table_full` any more: overload control refused while the workers were 12 to 20% idle.
+
+`df709cf0` then changed how that paces new flows. It was tried only on the crowded Zen 5, where the runs disagree too much to count. With rings of 16,384 slots it passed at paces 4.4 and 5.8 (0.87), refused 7% at 5.2, and was void at 6.5. With the default rings it refused 11% at 5.6 (0.80), and was void at 6.2.
+Between those runs `dbe260c5` passed at 3.0, 3.4 and 3.9 (0.54), refused 33% at 4.4, and was void at 3.9 and 4.2.
+
+Where the time goes now, by `perf` on the Zen 3 at pace 3.27, of 1,835 ns for a flow. The limits are those of 0320, which are for the faster Zen 5.
+
+| Ns for a flow, on both copies | Took | Limit |
+|---|---|---|
+| Looking up, and prefetching | 90 | 30 |
+| Opening, with the owner's subscribers, ports and alarms | 215 | 45 |
+| Expiry, twice, with the same | 185 | 60 |
+| Two indexes, in and out | 120 | 60 |
+| The backup, but for its index | 240 | 75 |
+| The cipher | 130 | 60 |
+| Frames, rings, the round, and all else | 505 | 40 |
+| Idle | 350 | |
+
 ## What lost
 - **[Bytes of hash](0321-subscriber-tags.patch)** found a subscriber's one line with no search. They were in the cache only when every packet opened a flow. In Harborline's mix they were a miss before the miss, and cost 5 to 9%.
 - **Linear probing with two entries prefetched,** as it was: 1,138 against 1,082. A search ran on too often.
