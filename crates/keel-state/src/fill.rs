@@ -131,6 +131,7 @@ pub(crate) fn prefetch<R: Record, D: Derived<R>>(mut fill: &[u8], store: &Store<
     while let Ok(word) = take::<u32>(&mut fill) {
         if Slot(word).index() < store.capacity() {
             store.prefetch_record(Slot(word));
+            store.prefetch_parity(Slot(word));
             fill = fill.get(size_of::<R>()..).unwrap_or_default();
         }
     }

@@ -98,7 +98,7 @@ impl Allowance {
     }
 
     /// If it `is_strict`, only packets can pay for the flow.
-    pub fn admits(&mut self, side: Side, flow: u64, is_strict: bool) -> bool {
+    pub fn admits(&mut self, side: Side, flow: impl Fn() -> u64, is_strict: bool) -> bool {
         self.paced += 1;
         let Account { spent, admitted, credit, reserve, .. } = &mut self.sides[side as usize];
         *spent = self.packets.saturating_sub(MOST_SAVED * PACKETS_FOR_FLOW).max(*spent);
@@ -106,7 +106,7 @@ impl Allowance {
         *spent += usize::from(is_paid_for) * PACKETS_FOR_FLOW;
         // The flows that a surge opened before it was noticed are paid for first.
         let is_in_debt = *credit < 0.0;
-        let has_credit = || *credit >= 1.0 && (*credit >= *reserve + 1.0 || !self.refused.contains(flow));
+        let has_credit = || *credit >= 1.0 && (*credit >= *reserve + 1.0 || !self.refused.contains(&flow));
         let admits = is_paid_for && !is_in_debt || !is_strict && has_credit();
         if admits {
             (*admitted, *credit) = (*admitted + 1, (*credit - 1.0).max(0.0));

@@ -8,7 +8,7 @@ use crate::{Derived, Record, Slot, fill};
 const LONGEST_RUN: usize = 14;
 /// So many batches' worth of fill may be on its way without being taken for a sign that the backup is behind. With none, the
 /// copy would wait a round trip after each step. With more, packets' batches would have to wait until they are full.
-const COPY_BATCHES_AHEAD: usize = 4;
+const COPY_BATCHES_AHEAD: usize = 2;
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Writes the next digest, and returns whether it reached the end of the table.

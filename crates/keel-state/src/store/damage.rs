@@ -10,6 +10,8 @@
 //! A record can also be intact and yet [contradict](Derived::is_contradicted) the others, if the owner made it from damaged
 //! derived state. That too costs a backup only its table.
 
+use keel_memory::prefetch_element;
+
 use super::Store;
 use crate::{Derived, Record, Slot, invariant};
 
@@ -27,6 +29,11 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     #[inline]
     pub(crate) fn damage(&self) -> Option<Slot> {
         self.damage
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_parity(&self, slot: Slot) {
+        prefetch_element(&self.parities, slot.index());
     }
 
     /// Call this before a change of `slot` that reaches beyond its record.

@@ -158,7 +158,7 @@ fn a_copy_in_spare_time_yields_to_batches_of_packets_but_not_at_once_to_its_own(
         }
     };
     assert_eq!(batches_until_it_yields(1, 1), 4);
-    assert_eq!(batches_until_it_yields(0, 8), 8);
+    assert_eq!(batches_until_it_yields(0, 8), 6);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use keel_load::{Listing, Nanos, Side};
 use serde_json::Value;
 
 pub use self::operator::{Operator, shard_of};
-pub use self::settings::{ring_slots_for, settings_for};
+pub use self::settings::settings_for;
 use super::subject::{Blow, Health, Silence, Subject};
 use crate::Cluster;
 use crate::cluster::{Event, Fabric};

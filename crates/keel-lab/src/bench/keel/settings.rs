@@ -12,8 +12,6 @@ use crate::cluster::Setting;
 const UNEVEN: f64 = 1.02;
 /// Room for a shard that happens to have more of the busiest subscribers, in standard deviations.
 const BAD_LUCK: f64 = 4.5;
-/// Hosts often take a CPU away for this long.
-const STALL_S: f64 = 0.01;
 
 /// The settings that a workload dictates, and tables of a size to suit it.
 pub fn settings_for(scenario: &Scenario, shards: usize) -> Result<Vec<Setting>> {
@@ -38,15 +36,6 @@ pub fn settings_for(scenario: &Scenario, shards: usize) -> Result<Vec<Setting>> 
     .chain(scenario.has_ipv6().then(ipv6_settings).into_iter().flatten())
     .map(|setting| setting.parse())
     .collect()
-}
-
-/// Rings as an operator would size them for a virtual machine: long enough for a survivor's share of the packets during a stall.
-pub fn ring_slots_for(scenario: &Scenario, workers: usize) -> String {
-    let workers_left = scenario.parameters.nodes.saturating_sub(1).max(1) * workers;
-    let in_stall = scenario.packets_per_s() / workers_left as f64 * STALL_S;
-    // All the workers' buffers must fit in 4 GiB.
-    let most = 16_384 / workers.div_ceil(2).next_power_of_two();
-    format!("wire.memif.ring_slots={}", (in_stall as usize).next_power_of_two().min(most).max(4096))
 }
 
 fn ipv6_settings() -> [String; 3] {
