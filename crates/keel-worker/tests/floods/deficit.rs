@@ -11,6 +11,10 @@ const WIRE_SENDS_EVERY: Duration = Duration::from_micros(5);
 
 /// The percentages that the routers' packets and the handed-off ones lose, if so much of the latter's traffic comes all at once first.
 fn losses(hand_offs_every: Duration, burst: Duration) -> [f64; 2] {
+    losses_and_waits(hand_offs_every, burst).0
+}
+
+fn losses_and_waits(hand_offs_every: Duration, burst: Duration) -> ([f64; 2], Vec<Duration>) {
     let (mut worker, mut queue) = owner(Way::Peer(MS / 10));
     queue.is_spread = true;
     let began = queue.now();
@@ -29,14 +33,25 @@ fn losses(hand_offs_every: Duration, burst: Duration) -> [f64; 2] {
     }
     let waits = queue.meter.waits.take();
     let of_wire = waits.iter().filter(|wait| wait.as_nanos() % 2 == 1).count();
-    [(of_wire, sent as usize), (waits.len() - of_wire, handed_off)]
-        .map(|(carried, offered)| 100.0 - 100.0 * carried as f64 / offered as f64)
+    let losses = [(of_wire, sent as usize), (waits.len() - of_wire, handed_off)]
+        .map(|(carried, offered)| 100.0 - 100.0 * carried as f64 / offered as f64);
+    (losses, waits)
 }
 
 #[test]
 fn a_worker_that_is_a_tenth_short_costs_every_flow_about_a_tenth() {
     let losses = losses(Duration::from_nanos(3700), Duration::ZERO);
     assert!(losses.iter().all(|percent| (5.0..15.0).contains(percent)), "{losses:?}");
+}
+
+/// A packet waits in the peers' queues three times, and is part of an outage once it is 10 ms late.
+#[test]
+fn a_worker_that_is_short_keeps_its_peers_waiting_for_little() {
+    let (_, mut waits) = losses_and_waits(Duration::from_nanos(3700), Duration::ZERO);
+    waits.retain(|wait| wait.as_nanos() % 2 == 0);
+    let at = waits.len() * 9 / 10;
+    let wait = *waits.select_nth_unstable(at).1;
+    assert!(wait < 2 * MS, "a tenth of the hand-offs wait for over {wait:?}");
 }
 
 /// The burst takes longer than the ring lasts, and the worker is four fifths busy without it.
