@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use keel_functions::{
-    FirewallSettings, FlowSettings, Ipv6Settings, LogSettings, NatSettings, PathSettings, Plan,
+    FirewallSettings, FlowSettings, Ipv6Settings, LogSettings, NatSettings, PathSettings, PcpSettings, Plan,
     SubscriberSettings, Timeouts,
 };
 pub use keel_node::config::*;
@@ -35,6 +35,7 @@ pub struct NatSections {
     #[serde(default)]
     log: LogSettings,
     ipv6: Option<Ipv6Settings>,
+    pcp: Option<PcpSettings>,
     bgp: Option<Bgp>,
     #[serde(default)]
     floods: Floods,
@@ -55,6 +56,7 @@ impl Sections for NatSections {
             mut path,
             mut log,
             ipv6,
+            pcp,
             bgp,
             floods,
             radius,
@@ -111,6 +113,7 @@ impl Sections for NatSections {
             path,
             log: log.clone(),
             ipv6,
+            pcp,
         };
         let plan = Plan::new(functions, cluster.shards)?;
         let (records, needed) =

@@ -80,6 +80,8 @@ pub enum DropReason {
     OldPolicy,
     /// A rule rejects the flow that it would open.
     Rejected,
+    /// It is for `pcp.address`, and is no request of PCP or NAT-PMP over IPv4 that can be answered.
+    NoPcpRequest,
 }
 
 impl DropReason {

@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use keel_packet::{Headers, Protocol};
 use keel_state::{Record, ShardTime, Side, Slot, Store};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::flow::{Class, Typed, contents, index_for};
+use crate::pcp::Nonce;
 use crate::{Filtering, Flow, Layout, Middlebox, Occupancy, State};
 
 /// The most that [`join`] inserts.
@@ -29,6 +31,8 @@ const IS_FORWARD: u64 = 1 << 3;
 /// The forward is one port of a range or of 1:1 NAT, and has its record only for its flows. With the next, the outside opened the first.
 const IS_ON_DEMAND: u64 = 1 << 4;
 const IS_FOR_CALLER: u64 = 1 << 5;
+/// The forward's subscriber has asked for it, and it has a [`Lease`].
+const IS_LEASED: u64 = 1 << 6;
 
 contents! {
     /// What a mapping or a permit has.
@@ -50,8 +54,17 @@ contents! {
         pub flows: u64,
         marks: u64,
         pub deadline: ShardTime,
-        unused: [u32; 6],
+        lease: Lease,
+        unused: [u32; 2],
     }
+}
+
+/// The terms on which a subscriber has a forward by PCP.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct Lease {
+    pub nonce: Nonce,
+    pub until: ShardTime,
 }
 
 /// A mapping or a permit.
@@ -147,19 +160,35 @@ impl<L: Layout> Flow<L> {
     pub fn is_forward(&self) -> bool {
         self.class() == Class::Mapping && SharedPort::of(*self).contents().marks & IS_FORWARD != 0
     }
+
+    /// Whether it is that of a mapping which a subscriber has made by PCP or NAT-PMP.
+    pub fn is_lease(&self) -> bool {
+        self.is_forward() && SharedPort::of(*self).contents().marks & IS_LEASED != 0
+    }
 }
 
 impl<L: Layout> ForwardRecord<L> {
     /// One with no flows. Its external end stands as its remote one too, so that its inside end may have other mappings.
     pub fn between(protocol: Protocol, inside: SocketAddrV4, external: SocketAddrV4) -> Self {
         let keys = Flow::aside(Class::Mapping, protocol as u8, [inside, external, external]);
-        Self::new(keys, Forwarding { flows: 0, marks: IS_FORWARD, deadline: ShardTime(0), unused: [0; 6] })
+        Self::new(keys, Forwarding { marks: IS_FORWARD, ..Forwarding::new_zeroed() })
     }
 
     /// The same record, as one that is made for a flow which `opener` opens.
     pub fn on_demand(mut self, opener: Side) -> Self {
         self.contents_mut().marks |= IS_ON_DEMAND | if opener == Side::Outside { IS_FOR_CALLER } else { 0 };
         self
+    }
+
+    pub fn with_lease(mut self, lease: Option<Lease>) -> Self {
+        let forwarding = self.contents_mut();
+        forwarding.marks = forwarding.marks & !IS_LEASED | lease.map_or(0, |_| IS_LEASED);
+        forwarding.lease = lease.unwrap_or_else(Lease::new_zeroed);
+        self
+    }
+
+    pub fn lease(&self) -> Option<Lease> {
+        self.is_lease().then(|| self.contents().lease)
     }
 
     pub fn is_on_demand(&self) -> bool {

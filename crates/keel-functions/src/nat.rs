@@ -163,6 +163,17 @@ impl<'a> Seat<'a> {
     }
 }
 
+/// The address that a subscriber's next port would be on.
+pub(crate) fn address_for(
+    nat: &NatPlan,
+    pool: PoolId,
+    shard: ShardId,
+    occupancy: &Occupancy,
+    subscriber: SubscriberId,
+) -> Option<Ipv4Addr> {
+    Seat::of(subscriber, nat, pool, shard, occupancy).map(|seat| seat.address)
+}
+
 /// The place and the address for a subscriber that has no ports of its pool: always the same, unless that is nearly full or retired.
 #[inline(never)]
 fn first_address(

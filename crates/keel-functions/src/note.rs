@@ -41,6 +41,14 @@ pub enum Note {
     ResetsWithheld,
     /// A subscriber that had no free port got back that of one of its closed connections.
     ClosedPortsReused,
+    /// FTP's gateway let a server call a subscriber's port.
+    FtpPortsOpened,
+    /// It had no room for that, and left the command as it was.
+    FtpPortsRefused,
+    /// A request of PCP or NAT-PMP was answered with success.
+    PcpRequestsGranted,
+    /// One was answered with an error.
+    PcpRequestsRefused,
 }
 
 impl Reason for Note {

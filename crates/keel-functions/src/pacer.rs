@@ -28,6 +28,8 @@ pub(crate) enum Budget {
     MtuWithoutFlow,
     /// Notices of packets that cannot pass, of which one host may cause any number.
     Notice,
+    /// Answers of PCP and NAT-PMP.
+    Pcp,
     Other,
 }
 

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::addresses::Addresses;
 use crate::settings::{Pin, Placement};
 use crate::{
-    AddressRange, Bypass, ClassSettings, Filtering, FirewallSettings, Forward, Ipv6Settings, Mapping,
-    OneToOne, PoolSettings, RealmSettings, Rule, Settings, SubscriberSettings, Timeouts,
+    AddressRange, Bypass, ClassSettings, Filtering, FirewallSettings, Forward, Gateway, Ipv6Settings,
+    Mapping, OneToOne, PcpSettings, PoolSettings, RealmSettings, Rule, Settings, SubscriberSettings,
+    Timeouts,
 };
 
 /// No card hashes a VLAN, so an address has one lane in all of these. Many more with the same few addresses would crowd a few shards.
@@ -35,6 +36,8 @@ pub struct Policy {
     pub(crate) log: Log,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) ipv6: Option<Ipv6Settings>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) pcp: Option<PcpSettings>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +91,11 @@ pub(crate) struct Nat {
     pub forwards: Vec<Forward>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub one_to_one: Vec<OneToOne>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<Gateway>,
+    /// Whether FTP's has been turned off for all. Connections that it has edited still need their numbers shifted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_ftp_gateway: bool,
     /// Release 0.1 stored neither, and then those of the node's file hold.
     pub mapping: Option<Mapping>,
     pub filtering: Option<Filtering>,
@@ -130,8 +138,16 @@ impl Policy {
         lists.flat_map(|(class, rules)| rules.iter().enumerate().map(move |(at, rule)| (class, at, rule)))
     }
 
+    /// Whether any subscriber has a gateway.
+    pub(crate) fn has_gateway(&self, gateway: Gateway) -> bool {
+        let of_classes = self.subscribers.classes.iter().flat_map(|it| &it.gateways);
+        of_classes.chain([&self.nat.gateways]).any(|it| it.contains(&gateway))
+    }
+
     /// That of a file.
-    pub fn of(Settings { subscribers, flows, timeouts, nat, firewall, ipv6, log, .. }: &Settings) -> Self {
+    pub fn of(
+        Settings { subscribers, flows, timeouts, nat, firewall, ipv6, log, pcp, .. }: &Settings,
+    ) -> Self {
         let [pool, excluded] = [&nat.pool, &nat.exclude].map(|it| Addresses::union(it.iter().copied()));
         let founding_pool =
             if nat.exclude.is_empty() { nat.pool.clone() } else { pool.without(&excluded).to_vec() };
@@ -160,6 +176,8 @@ impl Policy {
                 bypass: nat.bypass.clone(),
                 forwards: nat.forwards.clone(),
                 one_to_one: nat.one_to_one.clone(),
+                gateways: nat.gateways.clone(),
+                had_ftp_gateway: false,
                 mapping: Some(nat.mapping),
                 filtering: Some(nat.filtering),
                 pools: nat.pools.clone(),
@@ -177,6 +195,7 @@ impl Policy {
             firewall: firewall.clone(),
             log: Log { enabled: log.is_enabled(), backlog: log.is_enabled().then_some(log.backlog) },
             ipv6: ipv6.clone(),
+            pcp: *pcp,
         };
         match nat.placement.as_ref().and_then(|it| it.realms_in_lanes.as_ref()) {
             Some(listed) => policy.give_lanes(listed, |_| false),
@@ -217,7 +236,7 @@ impl Policy {
 
     /// `settings`, with this in place of its own policy.
     pub(crate) fn put_over(&self, mut settings: Settings) -> Settings {
-        let Self { version: _, rejudge: _, subscribers, flows, timeouts, nat, firewall, log, ipv6 } =
+        let Self { version: _, rejudge: _, subscribers, flows, timeouts, nat, firewall, log, ipv6, pcp } =
             self.clone();
         let Subscribers {
             prefixes,
@@ -252,6 +271,7 @@ impl Policy {
         (settings.nat.forwards, settings.nat.one_to_one) = (nat.forwards, nat.one_to_one);
         settings.nat.mapping = nat.mapping.unwrap_or(settings.nat.mapping);
         settings.nat.filtering = nat.filtering.unwrap_or(settings.nat.filtering);
-        Settings { timeouts, firewall, ipv6, ..settings }
+        settings.nat.gateways = nat.gateways;
+        Settings { timeouts, firewall, ipv6, pcp, ..settings }
     }
 }

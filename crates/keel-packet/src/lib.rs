@@ -19,6 +19,7 @@ pub mod nat64;
 pub mod ndp;
 mod ordinary;
 mod refusal;
+mod resegment;
 mod rewrite;
 pub mod rss;
 pub mod softwire;
@@ -30,6 +31,7 @@ pub use endpoint::Endpoint;
 pub use headers::{Headers, Protocol, Transport, UnknownProtocol};
 pub use ordinary::Ordinary;
 pub use refusal::Refusal;
+pub use resegment::Segmented;
 pub use rewrite::{End, Rewrite};
 
 /// An Ethernet address.

@@ -185,6 +185,18 @@ impl Header {
         Segment { kind, acknowledgement, ..self.plain_segment(len) }
     }
 
+    /// It loses a FIN unless it `may_end` the stream. The checksum is left to the caller, here and in the next.
+    pub(crate) fn resequence(&mut self, sequence: u32, may_end: bool) {
+        self.sequence = sequence.into();
+        self.flags &= if may_end { !0 } else { !FIN };
+    }
+
+    pub(crate) fn reacknowledge(&mut self, change: impl Fn(u32) -> u32) {
+        if self.flags & ACK != 0 {
+            self.acknowledgement = change(self.acknowledgement.get()).into();
+        }
+    }
+
     /// With the options.
     #[inline(always)]
     pub(crate) fn len(&self) -> usize {

@@ -100,3 +100,14 @@ impl Header {
 pub(crate) fn as_sent(checksum: [u8; 2]) -> [u8; 2] {
     if checksum == NO_CHECKSUM { [0xff; 2] } else { checksum }
 }
+
+/// Whether a sound IPv4 packet of UDP has the right checksum, or none.
+pub fn has_valid_checksum(packet: &[u8]) -> bool {
+    let Ok((ip, datagram)) = ipv4::Header::parse(packet) else { return false };
+    Header::parse(datagram).is_ok_and(|(header, payload)| {
+        let len = size_of::<Header>() + payload.len();
+        let pseudo_header = ipv4::pseudo_header(ip.source.into(), ip.destination.into(), Protocol::Udp, len);
+        header.checksum == NO_CHECKSUM
+            || (pseudo_header + crate::checksum::Sum::of(&datagram[..len])).is_valid()
+    })
+}

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Result, ensure};
 use ipnet::IpNet;
-use keel_functions::{Plan, Protocol};
+use keel_functions::{Flow, Plan, Protocol, Wide};
 use keel_node::admin::FoundRecord;
 use keel_node::commands::consent::Consent;
 use keel_node::commands::records::{Action, Layout, Listing, kill_each, show_count};
@@ -202,23 +202,19 @@ fn write_row(
 ) -> io::Result<()> {
     let (protocol, expires) = (flow.protocol().to_string(), format!("{}s", expires_in.as_secs()));
     let [inside, external, remote] = flow.listed_ends();
+    let [packets, bytes] = counts(flow);
     let inside = flow.realm().map_or(inside.to_string(), |realm| format!("{inside}%{}", realm.id()));
     let external: &dyn std::fmt::Display = if external.is_ipv6() { &"-" } else { &external };
     write_columns(
         out,
         width,
-        [
-            &protocol,
-            &inside,
-            external,
-            &remote,
-            &flow.state_name(),
-            &flow.packets(),
-            &flow.bytes(),
-            &expires,
-            node,
-        ],
+        [&protocol, &inside, external, &remote, &flow.state_name(), &packets, &bytes, &expires, node],
     )
+}
+
+/// A lease of PCP has none of its own.
+fn counts(flow: &Flow<Wide>) -> [u64; 2] {
+    if flow.is_lease() { [0; 2] } else { [flow.packets(), flow.bytes()] }
 }
 
 fn write_columns(
@@ -232,14 +228,15 @@ fn write_columns(
 fn json(found: &FoundFlow<'_>) -> serde_json::Value {
     let flow = &found.flow;
     let [inside, external, remote] = flow.listed_ends();
+    let [packets, bytes] = counts(flow);
     let mut json = serde_json::json!({
             "protocol": flow.protocol(),
             "inside": inside,
             "external": external,
             "remote": remote,
             "state": flow.state_name(),
-            "packets": flow.packets(),
-            "bytes": flow.bytes(),
+            "packets": packets,
+            "bytes": bytes,
     });
     flow.realm().inspect(|realm| json["realm"] = serde_json::json!(realm));
     json

@@ -56,7 +56,8 @@ impl Filter {
             prefix.contains(&inside) && Realm::behind(prefix).is_some() == Realm::behind(inside).is_some()
         };
         // A port that was shared, or that was set aside, rests in a record that is no flow's.
-        (if flow.is_resting() { self.resting } else { flow.is_flow() || self.forwards && flow.is_forward() })
+        let is_listed = flow.is_flow() || flow.is_lease() || self.forwards && flow.is_forward();
+        (if flow.is_resting() { self.resting } else { is_listed })
             && self.subscriber.is_none_or(has_inside)
             && self.external.is_none_or(is(flow.listed_ends()[1]))
             && self.remote.is_none_or(|remote| flow.is_flow() && is(flow.remote())(remote))

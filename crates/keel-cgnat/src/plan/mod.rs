@@ -55,6 +55,9 @@ const NEW_IN_FORMAT_16: &[&str] = &[
     "subscribers.classes.deterministic",
     "nat.forwards.ports",
     "nat.one_to_one",
+    "nat.gateways",
+    "subscribers.classes.gateways",
+    "pcp",
 ];
 
 /// The functions' plan, and the settings of one node's log and routes.

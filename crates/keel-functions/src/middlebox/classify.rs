@@ -129,11 +129,13 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
-    /// Whether a packet can go on, and its far end is a host on the outside.
+    /// Whether a packet can go on, its far end is a host on the outside, and no gateway must read it.
     #[inline(always)]
     fn may_pass(&self, side: Side, headers: &Headers<L::End>, len: usize) -> bool {
+        let (_, remote) = flow::local_and_remote(side, headers);
         self.can_go_on(headers, len)
-            && self.plan.is_stranger(flow::local_and_remote(side, headers).1.address())
+            && self.plan.is_stranger(remote.address())
+            && !self.plan.is_control_port(remote.port())
     }
 
     /// Whether a packet may take another hop, and fits it.

@@ -12,13 +12,15 @@ use std::time::Duration;
 use keel_packet::{Headers, Protocol};
 use keel_state::{Side, Slot};
 
-use super::Middlebox;
+use super::{Middlebox, leases};
 use crate::flow::Port;
-use crate::mapping::ForwardRecord;
+use crate::mapping::{ForwardRecord, Lease};
 use crate::{DropReason, Flow, Forward, ForwardedPort, Layout, State, flow};
 
 /// A forward's record looks this often whether it is still wanted.
 const REVIEW: Duration = Duration::from_secs(5);
+/// A lease looks this often whether its subscriber may still have any.
+const REVIEW_OF_LEASE: Duration = Duration::from_secs(30);
 /// A subscriber may have thousands that are on demand, so those look again when their last flow ends.
 const REVIEW_IN_USE: Duration = Duration::from_secs(86_400);
 
@@ -29,7 +31,7 @@ impl<L: Layout> Middlebox<L> {
         self.plan.nat.as_ref()?.reserved.forward_at(side, headers.protocol(), local)
     }
 
-    /// The same, if it has its port or can take it.
+    /// The same, if it has its port or can take it, or else a lease.
     #[inline(always)]
     pub(super) fn usable_forward(
         &self,
@@ -38,7 +40,7 @@ impl<L: Layout> Middlebox<L> {
         headers: &Headers<L::End>,
     ) -> Option<Forward> {
         let (local, _) = flow::local_and_remote(side, &headers.ipv4()?);
-        if !self.plan.nat.as_ref()?.reserved.may_have(side, *local.ip()) {
+        if !self.plan.nat.as_ref()?.reserved.may_have(side, *local.ip()) && !state.derived().has_leases() {
             return None;
         }
         self.usable_forward_at(state, side, headers.protocol(), local)
@@ -52,8 +54,9 @@ impl<L: Layout> Middlebox<L> {
         protocol: Protocol,
         end: SocketAddrV4,
     ) -> Option<Forward> {
-        let forward = self.plan.nat.as_ref()?.reserved.forward_at(side, protocol, end)?;
-        (state.derived().port_of(&forward) != ForwardedPort::Taken).then_some(forward)
+        let listed = self.plan.nat.as_ref()?.reserved.forward_at(side, protocol, end);
+        let usable = listed.filter(|it| state.derived().port_of(it) != ForwardedPort::Taken);
+        usable.or_else(|| self.lease_at(state, side, protocol, end))
     }
 
     /// The inside end of `flow`, if the outside may open a new connection on its ports.
@@ -122,7 +125,15 @@ impl<L: Layout> Middlebox<L> {
     #[cold]
     pub(super) fn keep_forward(&self, state: &mut State<'_, L>, slot: Slot, record: &Flow<L>) -> bool {
         let (ends, record) = (record.as_ipv4(), ForwardRecord::of(*record));
+        let has_lapsed = |it: Lease| {
+            state.now().millis_since(it.until) >= 0 || !self.may_lease(state, *ends.inside().ip())
+        };
+        if record.lease().is_some_and(has_lapsed) {
+            leases::replace(state, slot, record, None);
+            return true;
+        }
         let is_wanted = record.contents().flows > 0
+            || record.is_lease()
             || self.lists_alone(Forward::new(ends.protocol(), ends.external(), ends.inside()));
         if is_wanted {
             state.update(slot, &until_review(state, record));
@@ -135,7 +146,11 @@ impl<L: Layout> Middlebox<L> {
     }
 }
 
-fn until_review<L: Layout>(state: &State<'_, L>, record: ForwardRecord<L>) -> Flow<L> {
+pub(super) fn until_review<L: Layout>(state: &State<'_, L>, record: ForwardRecord<L>) -> Flow<L> {
+    if let Some(Lease { until, .. }) = record.lease() {
+        let review = state.now().after(REVIEW_OF_LEASE);
+        return record.with_deadline(if until.millis_since(review) < 0 { until } else { review });
+    }
     let waits_for_flows = record.is_on_demand() && record.contents().flows > 0;
     record.with_deadline(state.now().after(if waits_for_flows { REVIEW_IN_USE } else { REVIEW }))
 }

@@ -63,7 +63,14 @@ impl<L: Layout> Middlebox<L> {
                 let headers = self.plan.resolve(parsed.side, headers?);
                 check_checksum(&headers, packet)?;
                 let headers = qualified::<L>(realm, headers);
-                return self.forward_whole(state, parsed, &headers, packet, largest_piece);
+                let (_, remote) = flow::local_and_remote(parsed.side, &headers);
+                return if parsed.side == Side::Inside && self.plan.is_pcp_server(remote.address()) {
+                    self.serve_pcp(state, &headers, packet)
+                } else if self.plan.is_control_port(remote.port()) {
+                    self.forward_control(state, parsed, &headers, packet, largest_piece)
+                } else {
+                    self.forward_whole(state, parsed, &headers, packet, largest_piece)
+                };
             }
         }
         let (side, mtu) = (parsed.side.opposite(), self.plan.path.mtu);

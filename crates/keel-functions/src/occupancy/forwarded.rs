@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_packet::Protocol;
+use keel_state::Side;
 
 use super::Occupancy;
 use crate::mapping::ForwardRecord;
@@ -15,6 +16,8 @@ pub(super) struct Forwarded {
     holders: BTreeMap<(SocketAddrV4, u8), (SocketAddrV4, bool)>,
     /// Those ports that are in no block, each with the number of its protocols.
     pub lone_ports: BTreeMap<SocketAddrV4, u32>,
+    /// By inside end and protocol, those that are leased.
+    leases: BTreeMap<(SocketAddrV4, u8), Forward>,
     /// How many of the records were made for flows from outside.
     pub for_callers: usize,
 }
@@ -39,6 +42,16 @@ impl Forwarded {
             true => self.holders.insert(port, (record.inside(), record.is_resting())),
             false => self.holders.remove(&port),
         };
+        if record.is_lease() {
+            let (key, forward) =
+                ((record.inside(), port.1), Forward::new(record.protocol(), port.0, record.inside()));
+            // A copy that is being filled may see an inside end's new lease before the end of its last.
+            if step > 0 {
+                self.leases.insert(key, forward);
+            } else if self.leases.get(&key) == Some(&forward) {
+                self.leases.remove(&key);
+            }
+        }
         if ForwardRecord::of(*record).is_for_caller() {
             self.for_callers = self.for_callers.strict_add_signed(step as isize);
         }
@@ -76,6 +89,32 @@ impl Occupancy {
         if is_free { ForwardedPort::Free } else { ForwardedPort::Taken }
     }
 
+    #[inline(always)]
+    pub(crate) fn has_leases(&self) -> bool {
+        !self.forwarded.leases.is_empty()
+    }
+
+    /// The lease that has this `end` on `side`.
+    pub(crate) fn lease_at(&self, side: Side, protocol: Protocol, end: SocketAddrV4) -> Option<Forward> {
+        let inside =
+            if side == Side::Inside { end } else { self.forwarded.holders.get(&(end, protocol as u8))?.0 };
+        self.forwarded
+            .leases
+            .get(&(inside, protocol as u8))
+            .copied()
+            .filter(|it| side == Side::Inside || it.external == end)
+    }
+
+    pub(crate) fn leases_of(&self, subscriber: Ipv4Addr) -> impl Iterator<Item = Forward> {
+        let ends = (SocketAddrV4::new(subscriber, 0), 0)..=(SocketAddrV4::new(subscriber, u16::MAX), u8::MAX);
+        self.forwarded.leases.range(ends).map(|(_, &forward)| forward)
+    }
+
+    /// Whether a flow shares the port of a forward that lasts only while the policy has it.
+    pub(crate) fn is_forwarded_by_policy(&self, flow: &Flow) -> bool {
+        self.is_forwarded(flow) && self.lease_at(Side::Outside, flow.protocol(), flow.external()).is_none()
+    }
+
     /// Whether 1:1 NAT has given another subscriber's tunnels of this `protocol` an `external` address, and they may not have rested.
     pub(crate) fn has_anothers_tunnels(
         &self,
@@ -95,6 +134,6 @@ impl Occupancy {
 
     /// A copy of one of the shard's records that can be [judged](crate::Plan::forbids) without the others.
     pub fn listed<L: Layout>(&self, record: &Flow<L>) -> Flow<L> {
-        record.marked_as_forwarded(self.is_forwarded(record.as_ipv4()))
+        record.marked_as_forwarded(self.is_forwarded_by_policy(record.as_ipv4()))
     }
 }

@@ -15,7 +15,9 @@ use super::pools::{PoolId, Pools};
 use super::timeouts::IdleTimeouts;
 use super::{Addresses, SettingsError};
 use crate::firewall::Firewall;
-use crate::{ClassSettings, ClassTimeouts, DEFAULT_NAME, Filtering, Mapping, Settings, SubscriberId};
+use crate::{
+    ClassSettings, ClassTimeouts, DEFAULT_NAME, Filtering, Gateway, Mapping, Settings, SubscriberId,
+};
 
 /// What holds for the subscribers of one class.
 #[derive(Debug)]
@@ -25,6 +27,7 @@ pub(crate) struct ClassPlan {
     pub translation: Option<Translation>,
     pub quotas: Quotas,
     pub logs_flows: bool,
+    pub gateways: Box<[Gateway]>,
     pub timeouts: Arc<IdleTimeouts>,
     /// Its own, if it has any and the firewall is enabled. They come before `firewall.rules`.
     pub rules: Option<Box<Firewall>>,
@@ -109,6 +112,7 @@ impl Classes {
             quotas: Quotas::new("subscribers", usual.flow_limit, usual.closed_limit, usual.new_flows_per_s)?,
             logs_flows: check_log_flows("subscribers", usual.log_flows, settings)?,
             timeouts: IdleTimeouts::new("timeouts", &settings.timeouts)?.into(),
+            gateways: nat.gateways[..].into(),
             rules: None,
             members: Vec::new(),
         };
@@ -190,6 +194,7 @@ impl Builder<'_> {
             translation: self.translation(&section, class)?,
             quotas: Quotas::new(&section, flow_limit, closed_limit, new_flows_per_s)?,
             logs_flows: check_log_flows(&section, class.log_flows.unwrap_or(usual.log_flows), self.settings)?,
+            gateways: class.gateways.as_deref().unwrap_or(&self.default.gateways).into(),
             timeouts: self.timeouts(&section, &class.timeouts)?,
             rules: (firewall.enabled && !class.rules.is_empty()).then(|| {
                 Firewall::new(
@@ -214,6 +219,7 @@ impl Builder<'_> {
                 ("translate", class.translate.filter(|&it| it).map(|it| it.to_string())),
                 ("pool", class.pool.as_ref().map(|it| format!("{it:?}"))),
                 ("deterministic", class.deterministic.first().map(|_| "set".to_owned())),
+                ("gateways", class.gateways.iter().flatten().next().map(|_| "set".to_owned())),
                 ("mapping", class.mapping.map(|it| format!("{:?}", <&str>::from(it)))),
                 ("filtering", class.filtering.map(|it| format!("{:?}", <&str>::from(it)))),
                 ("block_limit", class.block_limit.map(|it| it.to_string())),

@@ -48,7 +48,7 @@ impl Plan {
     pub fn has_outdated_mapping(&self, flow: &Flow<impl Layout>) -> bool {
         let (subscriber, external) = (flow.subscriber(), flow.as_ipv4().external());
         let would_give = |(nat, translation): (&NatPlan, Translation)| {
-            translation.shares_ports()
+            self.for_gateways(translation, subscriber, flow.protocol(), flow.remote().port()).shares_ports()
                 && !flow.is_marked_with_old_filtering()
                 && nat.pools.of(*external.ip()) == translation.pool
                 && nat.reserved.address_of(subscriber).is_none_or(|it| it == *external.ip())

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use super::{Filtering, Mapping, PortLayout, PortTimeout, Timeouts};
+use super::{Filtering, Gateway, Mapping, PortLayout, PortTimeout, Timeouts};
 use crate::{AddressRange, PortSet, Rule, written};
 
 /// The name of `nat.pool`, and of the class of the subscribers that are in no other.
@@ -54,6 +54,9 @@ pub struct ClassSettings {
     /// In place of `nat.filtering`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filtering: Option<Filtering>,
+    /// In place of `nat.gateways`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gateways: Option<Vec<Gateway>>,
     /// In place of `nat.block_limit`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub block_limit: Option<usize>,

@@ -4,6 +4,7 @@
 mod classes;
 mod fixed;
 mod forwards;
+mod gateways;
 mod placement;
 
 use std::net::{Ipv4Addr, Ipv6Addr};
@@ -16,6 +17,7 @@ use strum::IntoStaticStr;
 pub use self::classes::{ClassSettings, ClassTimeouts, DEFAULT_NAME, PoolSettings};
 pub use self::fixed::{OneToOne, PortLayout};
 pub use self::forwards::Forward;
+pub use self::gateways::{Gateway, PcpSettings};
 pub(crate) use self::placement::Pin;
 pub use self::placement::Placement;
 use crate::{AddressRange, PortSet, Rule, written};
@@ -47,6 +49,9 @@ pub struct Settings {
     /// `[ipv6]`
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ipv6: Option<Ipv6Settings>,
+    /// `[pcp]`
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pcp: Option<PcpSettings>,
 }
 
 impl Settings {
@@ -221,6 +226,9 @@ pub struct NatSettings {
     /// External addresses that each belong to one subscriber.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub one_to_one: Vec<OneToOne>,
+    /// The application gateways that are on. RFC 4787, REQ-10, asks that none be by default.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<Gateway>,
     /// Where a cluster that is founded with this file puts addresses and subscribers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub placement: Option<Placement>,
@@ -243,6 +251,7 @@ impl Default for NatSettings {
             bypass: Vec::new(),
             forwards: Vec::new(),
             one_to_one: Vec::new(),
+            gateways: Vec::new(),
             placement: None,
         }
     }

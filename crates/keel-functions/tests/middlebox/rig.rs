@@ -155,8 +155,9 @@ impl<L: Layout> Rig<L> {
         for shard in (0..self.shards).map(ShardId) {
             let records =
                 self.pair.owner().store(shard).unwrap().records_from(Slot(0)).map(|(_, flow)| *flow);
-            for flow in
-                records.filter(|it| it.is_flow() && !it.is_resting() && is_chosen(it)).collect::<Vec<_>>()
+            for flow in records
+                .filter(|it| (it.is_flow() || it.is_lease()) && !it.is_resting() && is_chosen(it))
+                .collect::<Vec<_>>()
             {
                 self.pair.transact(shard, |function, state| assert!(function.end(state, &flow)));
             }

@@ -140,3 +140,12 @@ pub fn ends(packet: &[u8]) -> (SocketAddrV4, SocketAddrV4) {
     };
     (SocketAddrV4::new(header.source.into(), from), SocketAddrV4::new(header.destination.into(), to))
 }
+
+/// A TCP `packet` of either family that has no data, with some.
+pub fn with_data(packet: &[u8], data: &[u8]) -> Vec<u8> {
+    let (ip, tcp) = etherparse::IpHeaders::from_slice(packet).unwrap();
+    let mut filled = Vec::new();
+    let builder = PacketBuilder::ip(ip).tcp_header(TcpHeader::from_slice(tcp.payload).unwrap().0);
+    builder.write(&mut filled, data).unwrap();
+    filled
+}

@@ -12,6 +12,8 @@ pub const SMALL_TABLE: usize = 24;
 pub const LONGEST_TIMEOUT_S: f64 = 305.0;
 pub const FORWARDS: &str = "nat.forwards";
 pub const ONE_TO_ONE: &str = "nat.one_to_one";
+pub const PCP: &str = "pcp.address";
+const GATEWAYS: &str = "nat.gateways";
 pub const LAYOUT: &str = "0.deterministic";
 const LAYOUTS: &[&str] = &[
     "",
@@ -27,13 +29,14 @@ const PHONES: &str = "{ prefix = '2001:db8:200::/40', subscriber_length = 64 }";
 type Dial = (&'static str, &'static [&'static str]);
 
 /// A class has these too, without the section unless that is `timeouts`.
-const SHARED: [Dial; 15] = [
+const SHARED: [Dial; 16] = [
     ("subscribers.flow_limit", &["", "", "", "100", "100", "4"]),
     ("subscribers.closed_limit", &["", "", "", "", "", "3"]),
     ("subscribers.new_flows_per_s", &["", "", "3"]),
     ("subscribers.log_flows", &["", "true", "false"]),
     ("nat.mapping", &["", "'per-flow'", "'endpoint-independent'", "'endpoint-independent'"]),
     ("nat.filtering", &["", "'address-dependent'", "'endpoint-independent'", "'endpoint-independent'"]),
+    (GATEWAYS, &["", "[]", "['ftp']", "['ftp', 'tftp']", "['ftp', 'tftp']"]),
     ("nat.block_limit", &["", "", "", "2"]),
     ("firewall.rules", &[]),
     ("timeouts.udp_s", &["25", "45", "305"]),
@@ -52,7 +55,7 @@ const SHARED: [Dial; 15] = [
     ("timeouts.query_ports", &["", "7000"]),
 ];
 
-const OTHERS: [Dial; 23] = [
+const OTHERS: [Dial; 24] = [
     ("subscribers.prefixes", &["['100.64.0.0/24']", "['100.64.0.0/24', '100.65.0.0/24']"]),
     ("subscribers.max", &["200", "1000"]),
     (
@@ -91,6 +94,7 @@ const OTHERS: [Dial; 23] = [
         ],
     ),
     (LAYOUT, LAYOUTS),
+    (PCP, &["", "'192.0.0.9'", "'192.0.0.9'", "'192.0.0.10'"]),
     ("firewall.enabled", &["", "", "", "false"]),
     ("firewall.pass_protocols", &["", "", "[47]"]),
     ("log.enabled", &["", "", "false"]),

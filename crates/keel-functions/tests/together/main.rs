@@ -48,6 +48,8 @@ const OCCASIONS: &[&str] = &[
     "release",
     "a port in its range",
     "overflow",
+    "FTP opens a port",
+    "a lease",
     "a run is Released",
     "a subscriber follows its address",
     "failover",

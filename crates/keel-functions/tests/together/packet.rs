@@ -88,6 +88,11 @@ impl Packet {
     }
 
     pub fn bytes(&self, aftr: Ipv6Addr) -> Vec<u8> {
+        self.bytes_with(aftr, &[])
+    }
+
+    /// The `data` is for TCP.
+    pub fn bytes_with(&self, aftr: Ipv6Addr, data: &[u8]) -> Vec<u8> {
         let packet = match (self.from, self.to, self.segment) {
             (SocketAddr::V4(from), SocketAddr::V4(to), Some(segment)) => segment.header().between(from, to),
             (SocketAddr::V6(from), SocketAddr::V6(to), Some(segment)) => {
@@ -105,6 +110,7 @@ impl Packet {
             (SocketAddr::V6(from), SocketAddr::V6(to), None) => ipv6::udp(from, to),
             _ => panic!("{self:?} is of two families"),
         };
+        let packet = if data.is_empty() { packet } else { wire::with_data(&packet, data) };
         match self.realm {
             None => packet,
             Some(Realm::Numbered(id)) => [&label::for_network(id)[..], &packet].concat(),

@@ -4,19 +4,20 @@
 //! meet again and again, under each policy and in each state.
 
 use std::collections::{BTreeSet, HashSet};
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV4};
 
-use keel_functions::{DropReason, Outcome, Protocol, Realm};
+use keel_functions::{DropReason, Forward, Outcome, Protocol, Realm};
 use keel_state::Format;
 use keel_state::Side::{self, Inside, Outside};
 use rand::prelude::*;
 
 use crate::cluster::Cluster;
-use crate::draft::{self, Draft, FORWARDS, LAYOUT, ONE_TO_ONE, SMALL_TABLE};
+use crate::draft::{self, Draft, FORWARDS, LAYOUT, ONE_TO_ONE, PCP, SMALL_TABLE};
 use crate::judge::{Fate, Flow, Judge, Port, State};
 use crate::packet::{Packet, Segment, Step, embedded, has_ports, is_tunnel};
 use crate::rig::settings;
 use crate::terms::{Ends, Terms};
+use crate::wire;
 
 const ACTIONS: usize = 500;
 /// Groups of hosts that can get in each other's way, each host after its realm or the end of its softwire.
@@ -133,7 +134,9 @@ impl Story {
             match self.random.random_range(0..100) {
                 // Fills and resizes have taken so long that the next flows would soon be due.
                 _ if self.cluster.now() % 10.0 > 1.5 => self.wait(),
-                0..25 => self.open_any(),
+                0..3 => self.use_ftp(),
+                3..6 => self.use_pcp(),
+                6..25 => self.open_any(),
                 25..72 => self.return_to_a_flow(),
                 72..84 => self.change_settings(),
                 84..86 => self.roll_back(),
@@ -322,7 +325,7 @@ impl Story {
     fn any_server(&mut self) -> SocketAddr {
         SocketAddr::new(
             self.servers.choose(&mut self.random).unwrap().parse().unwrap(),
-            self.pick(&[7000, 7000, 7000, 53]),
+            self.pick(&[7000, 7000, 7000, 7000, 7000, 7000, 53, 53, 21, 69]),
         )
     }
 
@@ -358,11 +361,96 @@ impl Story {
         }
     }
 
+    /// A new control connection names a port, and the server calls that.
+    fn use_ftp(&mut self) {
+        let (realm, address) = *self.hosts.choose(&mut self.random).unwrap();
+        let remote = SocketAddr::new(SERVERS[0].parse().unwrap(), 21);
+        let ends = Ends { protocol: Protocol::Tcp, realm, inside: (address, 4000).into(), remote };
+        let Some(packet) = self.packet(Inside, ends, ends.inside) else { return };
+        self.connections += 1;
+        let syn = Segment { step: Step::Syn, connection: self.connections, is_clients: true };
+        self.exchange(Inside, Packet { segment: Some(syn), ..packet }, &[Step::SynAck, Step::Ack]);
+        let is_it = |it: &&Flow| (it.ends, it.connection, it.state) == (ends, syn.connection, State::Open);
+        let Some(control) = self.judge.live().find(is_it).cloned() else { return };
+
+        let command = format!("EPRT |{}|{address}|5000|\r\n", if address.is_ipv4() { 1 } else { 2 });
+        let packet = Packet { segment: Some(Segment { step: Step::Ack, ..syn }), ..packet };
+        let aftr = self.judge.terms.aftr().unwrap_or(Ipv6Addr::UNSPECIFIED);
+        self.cluster.rig.pair.parks = self.random.random_bool(0.3);
+        let left = self.cluster.rig.send(Inside, &packet.bytes_with(aftr, command.as_bytes())).unwrap();
+        let text = str::from_utf8(&left[40..]).unwrap();
+        self.say(format_args!("{command:?} leaves as {text:?}"));
+        let parts = Vec::from_iter(text.split('|'));
+        let external = (text != command).then(|| format!("{}:{}", parts[2], parts[3]).parse().unwrap());
+        self.judge.ftp_command(&control, 5000, external);
+        self.read_log();
+        self.kill(|it| it.ends == ends);
+        if let Some(external) = external {
+            self.open(Outside, Ends { remote: (remote.ip(), 20).into(), ..ends }, external);
+        }
+    }
+
+    /// A host maps a port, uses it, and gives it up.
+    fn use_pcp(&mut self) {
+        let (Some(pcp), (None, IpAddr::V4(address))) =
+            (self.judge.terms.settings.pcp, *self.hosts.choose(&mut self.random).unwrap())
+        else {
+            return;
+        };
+        let (protocol, inside) =
+            (self.pick(&[Protocol::Tcp, Protocol::Udp]), SocketAddrV4::new(address, self.pick(&[5000, 500])));
+        let suggested = self
+            .externals(|_| true)
+            .choose(&mut self.random)
+            .map_or(0, |it| it.port() ^ self.pick(&[0, 1, 4]));
+        let ask = |story: &mut Self, lifetime_s: u8| {
+            let (own, ports) = (
+                address.to_ipv6_mapped().octets(),
+                [inside.port(), suggested].map(u16::to_be_bytes).concat(),
+            );
+            let request = [
+                &[2, 1, 0, 0, 0, 0, 0, lifetime_s][..],
+                &own,
+                &[7; 12],
+                &[protocol as u8, 0, 0, 0],
+                &ports,
+                &[0; 16],
+            ];
+            let request = wire::udp_with(inside, SocketAddrV4::new(pcp.address, 5351), &request.concat());
+            story.cluster.rig.pair.parks = false;
+            let (left, _) = story.cluster.rig.outcome(Inside, &request);
+            let answer = &left.first().filter(|(_, it)| it[9] == Protocol::Udp as u8)?.1[28..];
+            let port = u16::from_be_bytes([answer[42], answer[43]]);
+            let external = SocketAddrV4::new(<[u8; 4]>::try_from(&answer[56..]).unwrap().into(), port);
+            story.say(format_args!(
+                "PCP says {} and {external} for {protocol} {inside}, {lifetime_s} s",
+                answer[3]
+            ));
+            (answer[3] == 0).then(|| Forward::new(protocol, external, inside))
+        };
+        let (ends, granted) = (
+            Ends { protocol, realm: None, inside: inside.into(), remote: self.any_server() },
+            ask(self, 200),
+        );
+        if !self.judge.lease(&ends, granted) {
+            return;
+        }
+        self.read_log();
+        self.fail();
+        for side in [Outside, Inside] {
+            let remote = self.any_server();
+            self.open(side, Ends { remote, ..ends }, granted.unwrap().external.into());
+        }
+        assert!(ask(self, 0).is_some(), "a mapping cannot be ended");
+        self.judge.end_lease();
+    }
+
     /// Goes on with a flow that is live, closed or resting, or uses its ports again.
     fn return_to_a_flow(&mut self) {
         let Some(flow) = self.judge.flows.choose(&mut self.random).cloned() else { return self.open_any() };
         let (side, choice) = (self.pick(&[Inside, Outside]), self.random.random_range(0..10));
-        if choice < 2 {
+        // Nothing is sent on the flow that lets FTP's server call.
+        if choice < 2 || flow.ends.protocol == Protocol::Tcp && flow.ends.remote.port() == 0 {
             let remote = self.any_server();
             return self.open(side, Ends { remote, ..flow.ends }, flow.external);
         } else if choice < 4 || flow.state != State::Open {
@@ -532,7 +620,7 @@ impl Story {
         self.wait();
         let mut draft = self.draft.clone();
         // A subscriber that loses its fixed address may go to a shard in which a small pool has none.
-        [FORWARDS, LAYOUT, ONE_TO_ONE, "0.pool"].into_iter().for_each(|it| draft.remove(it));
+        [FORWARDS, LAYOUT, ONE_TO_ONE, PCP, "0.pool"].into_iter().for_each(|it| draft.remove(it));
         assert!(self.apply(draft), "forwards cannot be removed");
         // An address's counters of identifications belong to no flow, and last for a timeout of their own.
         let last = self.cluster.now() + draft::LONGEST_TIMEOUT_S;

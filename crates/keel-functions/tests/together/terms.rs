@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
 use keel_functions::{
-    Action, AddressRange, ClassSettings, Direction, Filtering, Forward, Mapping, PortSet, Protocol, Realm,
-    Rule, Settings, Timeouts,
+    Action, AddressRange, ClassSettings, Direction, Filtering, Forward, Gateway, Mapping, PortSet, Protocol,
+    Realm, Rule, Settings, Timeouts,
 };
 use keel_state::Side;
 
@@ -57,6 +57,7 @@ pub struct Class {
     pub pool: Vec<AddressRange>,
     /// The filtering of its new ports, if flows share those.
     pub sharing: Option<Filtering>,
+    pub gateways: Vec<Gateway>,
     pub block_limit: Option<usize>,
     pub flow_limit: usize,
     pub closed_limit: usize,
@@ -78,6 +79,7 @@ impl Class {
             pool: named.map_or(&nat.pool, |it| &it.addresses).clone(),
             sharing: (own.mapping.unwrap_or(nat.mapping) == Mapping::EndpointIndependent)
                 .then_some(own.filtering.unwrap_or(nat.filtering)),
+            gateways: own.gateways.as_ref().unwrap_or(&nat.gateways).clone(),
             block_limit: own.block_limit.or(nat.block_limit),
             flow_limit: own.flow_limit.unwrap_or(subscribers.flow_limit) as usize,
             closed_limit: closed_limit.unwrap_or(4 * subscribers.flow_limit) as usize,
@@ -181,6 +183,22 @@ impl Terms {
         };
         &self.classes
             [self.settings.subscribers.classes.iter().position(has_it).unwrap_or(self.classes.len() - 1)]
+    }
+
+    /// The filtering of a new flow's port, if flows share that (gateways.md).
+    pub fn sharing(&self, ends: &Ends) -> Option<Filtering> {
+        let class = self.class(ends);
+        let is_called_back = match (ends.protocol, ends.remote.port()) {
+            (Protocol::Tcp, 0) => class.gateways.contains(&Gateway::Ftp),
+            (Protocol::Udp, 69) => class.gateways.contains(&Gateway::Tftp),
+            _ => false,
+        };
+        match class.sharing {
+            None | Some(Filtering::AddressAndPortDependent) if is_called_back => {
+                Some(Filtering::AddressDependent)
+            }
+            usual => usual.filter(|_| !is_tunnel(ends.protocol)),
+        }
     }
 
     /// The subscriber as the log names it, if the inside end is one's.

@@ -14,6 +14,7 @@ mod bfd;
 mod config;
 mod envelopes;
 mod frames;
+mod gateways;
 mod heartbeats;
 mod ipv6;
 mod map;
@@ -31,5 +32,6 @@ macro_rules! targets {
 
 /// Every target.
 pub const TARGETS: &[Target] = targets![
-    admin, bfd, config, envelopes, frames, heartbeats, ipv6, map, messages, nat64, sealed, tcp, tunnel
+    admin, bfd, config, envelopes, frames, gateways, heartbeats, ipv6, map, messages, nat64, sealed, tcp,
+    tunnel
 ];

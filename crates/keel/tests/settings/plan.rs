@@ -73,14 +73,16 @@ fn realms() -> Table {
     }
 }
 
-/// The same for subscribers that have fixed ports.
+/// The same for subscribers that have fixed ports, or that are called back.
 fn fixed_ports() -> Table {
     let settings = r#"
         nat.pools = [{ name = "old", addresses = ["198.18.8.0/29"] }, { name = "static", addresses = ["198.18.9.0"] }]
         nat.one_to_one = [{ external = "198.18.9.0/32", inside = "100.64.9.1/32" }]
         nat.forwards = [{ protocol = "udp", external = "198.18.8.0:53", inside = "100.64.0.0:5353", ports = 9 }]
+        nat.gateways = ["ftp"]
+        pcp = { address = "192.0.0.9", mapping_limit = 3, max_lifetime_s = 600 }
         subscribers.classes = [{
-            name = "old", prefixes = ["100.64.0.0/26"], pool = "old",
+            name = "old", prefixes = ["100.64.0.0/26"], pool = "old", gateways = ["tftp"],
             deterministic = [{ inside = "100.64.0.0/26", external = "198.18.8.0/29", subscribers_per_address = 16, first_port = 2048, ports = 512 }]
         }]"#;
     settings.parse().unwrap()
@@ -92,7 +94,10 @@ fn fixed_ports_are_shown_as_they_were_applied() {
     let stored = serde_json::to_string(&Policy::steps(&running, &wanted).unwrap().pop()).unwrap();
     let applied = running.with_policy(&serde_json::from_str(&stored).unwrap()).unwrap();
     let shown = Value::try_from(applied.settings()).unwrap();
-    for (section, key) in [("nat", "one_to_one"), ("nat", "forwards"), ("subscribers", "classes")] {
+    assert_eq!(shown["pcp"], fixed_ports()["pcp"]);
+    for (section, key) in
+        [("nat", "one_to_one"), ("nat", "forwards"), ("nat", "gateways"), ("subscribers", "classes")]
+    {
         assert_eq!(shown[section][key], fixed_ports()[section][key]);
     }
 }

@@ -362,7 +362,7 @@ impl Init {
         self.fill_wire(&mut file, number);
         file.section("subscribers").set("prefixes", strings(&self.subscribers));
         self.choices.fill(&mut file, &self.subscribers, !self.no_log);
-        file.section("nat").set("pool", strings(&self.pool));
+        file.section("nat").set("pool", strings(&self.pool)).set("gateways", strings(&["ftp"]));
         if !self.no_log {
             file.section("log").set("directory", LOG_DIRECTORY);
         }

@@ -122,8 +122,9 @@ async fn end_flows<L: Layout>(
     handovers: Arc<BTreeMap<SubscriberId, Handover>>,
 ) -> Option<()> {
     let (theirs, mut flows) = (handovers.clone(), Vec::new());
-    let is_theirs =
-        move |it: &Flow<L>| it.is_flow() && !it.is_resting() && theirs.contains_key(&it.subscriber());
+    let is_theirs = move |it: &Flow<L>| {
+        (it.is_flow() || it.is_lease()) && !it.is_resting() && theirs.contains_key(&it.subscriber())
+    };
     walk::records(node, shard, walk::BETWEEN_PIECES, is_theirs, |_, flow| flows.push(*flow))
         .await?
         .then_some(())?;

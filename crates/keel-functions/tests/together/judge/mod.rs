@@ -1,5 +1,6 @@
 //! What may become of each packet, by the manual. The judge keeps a list of flows of its own, made of what it saw pass.
 
+mod asked;
 mod limits;
 mod log;
 mod ports;

@@ -13,7 +13,7 @@ use crate::terms::{Ends, Terms, is_among};
 /// A flow may expire a second late, and so may its rest, and the clock moves in whole seconds.
 const LATE_S: f64 = 4.0;
 /// The manual does not say how soon a forward that is no longer wanted begins its rest.
-const FORWARD_LATE_S: f64 = 10.0;
+pub const FORWARD_LATE_S: f64 = 10.0;
 
 /// The block that the log has for an external end.
 pub fn block_of(external: SocketAddr) -> SocketAddr {
@@ -204,7 +204,7 @@ impl Judge {
             }
             assert!(works != Answer::Yes, "a flow does not leave from its forward: {forward}");
         }
-        let sharing = self.terms.class(ends).sharing.filter(|_| !is_tunnel(ends.protocol));
+        let sharing = self.terms.sharing(ends);
         let is_mapping =
             |it: &Flow| it.ends.endpoint() == ends.endpoint() && matches!(it.port, Port::Shared(_));
         if let Some(other) = self.live().find(|it| sharing.is_some() && is_mapping(it)) {

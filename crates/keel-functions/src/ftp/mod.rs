@@ -1,0 +1,7 @@
+//! The gateway for FTP: what it makes of the commands that a subscriber sends. Nothing here knows a packet or a record.
+
+pub(crate) mod argument;
+pub(crate) mod stream;
+
+/// Where servers take commands.
+pub(crate) const CONTROL_PORT: u16 = 21;
