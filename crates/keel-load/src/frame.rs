@@ -148,7 +148,12 @@ pub enum Reading {
     /// Neither TCP nor UDP, so the middlebox's own: an ICMP error, say.
     Foreign,
     /// A sound RST with no option, data or window. None of ours is so bare, so the middlebox has made it.
-    Reset,
+    Reset {
+        /// Whose it seems to be.
+        source: End,
+        /// Whom it tells.
+        destination: End,
+    },
 }
 
 /// As the arguments of `keel explain`.
@@ -299,7 +304,8 @@ impl Packet {
             && is_right
             && fold(address_sum + u64::from(TCP) + 20 + sum(bare)) == 0xffff
         {
-            return Reading::Reset;
+            let ports = word(bare, 0);
+            return Reading::Reset { source: (from, (ports >> 16) as u16), destination: (to, ports as u16) };
         }
         if rest.len() < usize::from(SMALLEST) - 20 {
             return Reading::Corrupt { forbidden: true };

@@ -1,7 +1,7 @@
 //! Which flow held which external port, and when.
 //!
 //! A port may pass between lanes and between machines, so nothing can be judged until the run is over. This is the
-//! one part of a record that grows with the run: by 16 bytes for each flow.
+//! one part of a record that grows with the run: by 20 bytes for each flow.
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -16,22 +16,43 @@ const BATCHES: u64 = 61;
 
 /// A flow's time on its external address and port, in whole milliseconds that lie inside it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Holding {
-    /// The protocol, address and port.
-    port: u64,
+pub(crate) struct Holding {
+    address: u32,
+    port: u16,
+    tcp: bool,
     from_ms: u32,
     until_ms: u32,
+    /// From then on its own subscriber may take the port for another flow.
+    closed_ms: u32,
+    /// The low bits of that one's address.
+    subscriber: u8,
+}
+
+fn millis(millis: Nanos) -> u32 {
+    millis.try_into().unwrap_or(u32::MAX)
 }
 
 impl Holding {
-    fn new(tcp: bool, (address, port): End, from: Nanos, until: Nanos) -> Self {
-        let port = u64::from(tcp) << 48 | u64::from(address) << 16 | u64::from(port);
-        let millis = |millis: Nanos| millis.try_into().unwrap_or(u32::MAX);
-        Self { port, from_ms: millis(from.div_ceil(MILLISECOND)), until_ms: millis(until / MILLISECOND) }
+    pub fn new(tcp: bool, (address, port): End, from: Nanos, until: Nanos) -> Self {
+        let (from_ms, until_ms) = (millis(from.div_ceil(MILLISECOND)), millis(until / MILLISECOND));
+        Self { address, port, tcp, from_ms, until_ms, closed_ms: until_ms, subscriber: 0 }
+    }
+
+    /// The same for a flow of this `subscriber`, which may have been `closed` by FINs at some time.
+    pub fn of(self, subscriber: u32, closed: Option<Nanos>) -> Self {
+        Self {
+            subscriber: subscriber as u8,
+            closed_ms: closed.map_or(self.until_ms, |it| millis(it / MILLISECOND)),
+            ..self
+        }
+    }
+
+    fn place(&self) -> u64 {
+        u64::from(self.tcp) << 48 | u64::from(self.address) << 16 | u64::from(self.port)
     }
 
     fn batch(&self) -> u64 {
-        self.port % BATCHES
+        self.place() % BATCHES
     }
 }
 
@@ -40,11 +61,11 @@ pub(crate) struct Holdings(Vec<Vec<Holding>>);
 
 impl Holdings {
     #[inline]
-    pub fn push(&mut self, tcp: bool, external: End, from: Nanos, until: Nanos) {
+    pub fn push(&mut self, holding: Holding) {
         if self.0.last().is_none_or(|last| last.len() == CHUNK) {
             self.0.push(Vec::with_capacity(CHUNK));
         }
-        self.0.last_mut().expect("one was just made sure of").push(Holding::new(tcp, external, from, until));
+        self.0.last_mut().expect("one was just made sure of").push(holding);
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -55,7 +76,7 @@ impl Holdings {
     pub fn deal(self, piles: usize, pile_of: impl Fn(u32) -> usize) -> Vec<Self> {
         let mut dealt = vec![Vec::new(); piles];
         for holding in self.0.into_iter().flatten() {
-            dealt[pile_of((holding.port >> 16) as u32)].push(holding);
+            dealt[pile_of(holding.address)].push(holding);
         }
         dealt.into_iter().map(|pile| Self(pile.chunks(CHUNK).map(<[_]>::to_vec).collect())).collect()
     }
@@ -72,14 +93,18 @@ impl Holdings {
                 holdings.extend_from_slice(&chunk[start_of(batch)..start_of(batch + 1)]);
             }
             holdings.par_sort_unstable();
-            for same_port in holdings.chunk_by(|one, other| one.port == other.port) {
-                let mut held_until = 0;
-                for &Holding { port, from_ms, until_ms } in same_port {
+            for same_port in holdings.chunk_by(|one, other| one.place() == other.place()) {
+                let mut held = same_port[0];
+                for &next @ Holding { address, port, from_ms, until_ms, subscriber, .. } in &same_port[1..] {
+                    let held_until =
+                        if subscriber == held.subscriber { held.closed_ms } else { held.until_ms };
                     let shared_ms = held_until.min(until_ms).saturating_sub(from_ms);
                     if Nanos::from(shared_ms) * MILLISECOND > tolerance {
-                        found(((port >> 16) as u32, port as u16), from_ms, held_until);
+                        found((address, port), from_ms, held_until);
                     }
-                    held_until = held_until.max(until_ms);
+                    if until_ms > held_until {
+                        held = next;
+                    }
                 }
             }
         }
@@ -98,7 +123,7 @@ mod tests {
         let mut all = Holdings::default();
         for (tcp, from, until) in [(true, 3, 5), (true, 1, 4), (true, 5, 6), (false, 1, 6)] {
             let mut lane = Holdings::default();
-            ends.iter().for_each(|&end| lane.push(tcp, end, from * SECOND, until * SECOND));
+            ends.iter().for_each(|&end| lane.push(Holding::new(tcp, end, from * SECOND, until * SECOND)));
             all.merge(lane);
         }
         let mut found = Vec::new();
@@ -108,5 +133,16 @@ mod tests {
         });
         found.sort_unstable();
         assert_eq!(found, ends);
+    }
+
+    #[test]
+    fn only_its_own_subscriber_may_take_a_closed_connections_port_and_only_once_it_is_closed() {
+        for (subscriber, from, is_breach) in [(7, 5, false), (7, 3, true), (8, 5, true)] {
+            let (mut all, mut found) = (Holdings::default(), false);
+            all.push(Holding::new(true, (1, 1), SECOND, 9 * SECOND).of(7, Some(4 * SECOND)));
+            all.push(Holding::new(true, (1, 1), from * SECOND, 20 * SECOND).of(subscriber, None));
+            all.find_overlaps(0, |_, _, _| found = true);
+            assert_eq!(found, is_breach);
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! What the lanes saw. Records from any number of threads and machines merge into one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Range;
 
@@ -104,6 +104,8 @@ pub struct Record {
     /// Those that were still sending when the load stopped.
     pub(crate) canaries: usize,
     pub(crate) unanswered: BTreeMap<FlowKey, Unanswered>,
+    /// The connections whose subscribers the middlebox has sent a reset.
+    pub(crate) resets: BTreeSet<FlowKey>,
     /// Probes that came through only after three tries had not.
     pub(crate) answered_late: u64,
     pub(crate) drops: Drops,
@@ -158,9 +160,11 @@ impl Record {
             Reading::Corrupt { forbidden: true } => {
                 self.breach(|all| &mut all.leaked, || example("a packet that was sent damaged"));
             }
-            // A subscriber is told of a connection that the middlebox does not have. Its loss is judged by the packets that are missing.
-            Reading::Reset if side == Side::Inside => {}
-            Reading::Intact(..) | Reading::Corrupt { .. } | Reading::Reset => {
+            // A subscriber is told of a connection that the middlebox does not have. Whether that is so shows at the end.
+            Reading::Reset { source: remote, destination: inside } if side == Side::Inside => {
+                self.resets.insert(FlowKey { inside, remote, tcp: true });
+            }
+            Reading::Intact(..) | Reading::Corrupt { .. } | Reading::Reset { .. } => {
                 self.breach(|all| &mut all.misdelivered, || example("a corrupt packet"))
             }
             Reading::Foreign => {}
@@ -191,6 +195,7 @@ impl Record {
         self.unswept += other.unswept;
         self.canaries += other.canaries;
         self.unanswered.extend(other.unanswered);
+        self.resets.extend(other.resets);
         self.answered_late += other.answered_late;
         self.drops.merge(other.drops);
         self.stalls.extend(other.stalls);
@@ -203,17 +208,18 @@ impl Record {
     pub fn take_flows(&mut self) -> Self {
         let (holdings, live, unanswered) =
             (take(&mut self.holdings), take(&mut self.live), take(&mut self.unanswered));
-        Self { holdings, live, unanswered, ..Self::default() }
+        Self { holdings, live, unanswered, resets: take(&mut self.resets), ..Self::default() }
     }
 
     /// The same, as a record for each of `judges`. A flow's survival goes to the `judge_of` its subscriber's address, and
     /// its port to that of its external address, so that two holders of one port always meet.
     pub fn deal_flows(&mut self, judges: usize, judge_of: impl Fn(Side, u32) -> usize) -> Vec<Self> {
-        let Self { holdings, live, unanswered, .. } = self.take_flows();
+        let Self { holdings, live, unanswered, resets, .. } = self.take_flows();
         let holdings = holdings.deal(judges, |address| judge_of(Side::Outside, address));
         let mut dealt: Vec<_> =
             holdings.into_iter().map(|holdings| Self { holdings, ..Self::default() }).collect();
         let judge_of = |key: FlowKey| judge_of(Side::Inside, key.inside.0);
+        resets.into_iter().for_each(|key| _ = dealt[judge_of(key)].resets.insert(key));
         live.into_iter().for_each(|flow| dealt[judge_of(flow.key)].live.push(flow));
         unanswered
             .into_iter()

@@ -21,6 +21,10 @@ impl Plan {
         let (nat, shard) = given_out.ok_or("it is not an address that a pool gives out")?;
         if self.forwards().iter().any(|it| *it.external.ip() == address) {
             return Err("it has port forwards");
+        } else if nat.reserved.holder_of_whole(address).is_some() {
+            return Err("it is one subscriber's by 1:1 NAT");
+        } else if nat.reserved.layouts().overlapping(address, [0, u16::MAX]).is_some() {
+            return Err("a deterministic layout has subscribers on it");
         }
         let ranges = self.addresses_of(shard);
         let alike = || {

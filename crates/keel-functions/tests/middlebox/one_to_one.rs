@@ -164,3 +164,17 @@ fn what_cannot_work_is_refused() {
         assert!(error.contains(words), "{error}");
     }
 }
+
+#[test]
+fn a_flood_moves_nobody_off_an_address_that_is_fixed() {
+    let fixed = "nat.pool = ['198.18.0.0/29']
+        nat.one_to_one = [{ external = '198.18.0.1', inside = '100.64.9.1' }]
+        nat.pools = [{ name = 'a', addresses = ['198.18.8.0/30'] }]
+        subscribers.classes = [{ name = 'a', prefixes = ['100.64.0.0/29'], pool = 'a', deterministic = [
+            { inside = '100.64.0.0/29', external = '198.18.8.0/30' } ] }]";
+    let plan = Plan::new(settings(fixed), 1).unwrap();
+    for (address, may) in [([198, 18, 0, 1], false), ([198, 18, 8, 1], false), ([198, 18, 0, 2], true)] {
+        let address = address.into();
+        assert_eq!([plan.check_may_avoid(address, &[]).is_ok(), plan.avoiding(&[address]).is_ok()], [may; 2]);
+    }
+}

@@ -8,6 +8,7 @@ use super::tickets::{Ticket, UNDELIVERED};
 use super::wheel::Due;
 use super::{Lane, Wire};
 use crate::frame::{self, Packet, Tag};
+use crate::holdings::Holding;
 use crate::workload::Ending;
 use crate::{Nanos, Side};
 
@@ -163,7 +164,10 @@ impl Lane {
             self.slice(flow.live_until).closed += 1;
         }
         self.hostility.remember(&flow, flow.timeout(&self.scenario));
-        self.record.holdings.push(flow.tcp, flow.external, flow.live_from, flow.live_until);
+        let closed = (flow.closing && flow.step != Step::Rst)
+            .then(|| flow.live_until.saturating_sub(self.scenario.transitory_timeout));
+        let holding = Holding::new(flow.tcp, flow.external, flow.live_from, flow.live_until);
+        self.record.holdings.push(holding.of(flow.inside.0, closed));
     }
 
     /// The generator has no room for a packet that is due. Enough of these make the run void.
