@@ -55,7 +55,7 @@ contents! {
         marks: u64,
         pub deadline: ShardTime,
         lease: Lease,
-        unused: [u32; 2],
+        unused: u32,
     }
 }
 
@@ -64,6 +64,8 @@ contents! {
 #[repr(C)]
 pub(crate) struct Lease {
     pub nonce: Nonce,
+    /// When it was last asked for.
+    pub granted: ShardTime,
     pub until: ShardTime,
 }
 
@@ -164,6 +166,12 @@ impl<L: Layout> Flow<L> {
     /// Whether it is that of a mapping which a subscriber has made by PCP or NAT-PMP.
     pub fn is_lease(&self) -> bool {
         self.is_forward() && SharedPort::of(*self).contents().marks & IS_LEASED != 0
+    }
+
+    /// How long a lease lasts beyond the record's deadline, at which it is only reviewed. For any other record that is no time.
+    pub fn lease_beyond_deadline(&self) -> std::time::Duration {
+        let millis = ForwardRecord::of(*self).lease().map_or(0, |it| it.until.millis_since(self.deadline));
+        std::time::Duration::from_millis(millis.max(0) as u64)
     }
 }
 

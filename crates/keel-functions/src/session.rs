@@ -239,9 +239,11 @@ impl<L: Layout> Middlebox<L> {
     /// [Ends](Self::end) a flow of the `handover`'s subscriber, if it is the former customer's.
     pub fn end_former(&mut self, state: &mut State<'_, L>, handover: &Handover, flow: &Flow<L>) -> bool {
         let Some((_, flow)) = crate::mapping::find(state, Side::Inside, flow) else { return false };
-        let is_silent = |since| {
-            flow.is_lease() || self.plan().idle_ms(state.now(), &flow) >= state.now().millis_since(since)
+        let idle_ms = match crate::mapping::ForwardRecord::of(flow).lease() {
+            Some(lease) => state.now().millis_since(lease.granted),
+            None => self.plan().idle_ms(state.now(), &flow),
         };
+        let is_silent = |since| idle_ms >= state.now().millis_since(since);
         handover.silent_since.is_none_or(is_silent)
             && find(state, flow.subscriber()).map(|(_, session)| session) == handover.known
             && self.end(state, &flow)

@@ -53,7 +53,8 @@ pub struct FoundFlow<'a> {
 impl<'a> FoundFlow<'a> {
     /// `None` if the cluster runs another function.
     pub(crate) fn read(FoundRecord { record, expires_in, node, .. }: FoundRecord<'a>) -> Option<Self> {
-        Some(Self { flow: plan::read(record)?, expires_in, node })
+        let flow = plan::read(record)?;
+        Some(Self { flow, expires_in: expires_in + flow.lease_beyond_deadline(), node })
     }
 }
 

@@ -7,7 +7,7 @@ use keel_state::ShardTime;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
-use super::{runs, stored};
+use super::{run_record, stored};
 use crate::flow::{Class, Typed, contents};
 use crate::plan::Sinks;
 use crate::{Extent, Flow, Layout, Run, SubscriberName, Wide};
@@ -252,8 +252,8 @@ impl BlockEvent {
     /// The record that stands for the block while it is held.
     pub(super) fn to_block<L: Layout>(self) -> LogRecord<L> {
         let Some(extent) = self.run else { return self.record(Class::Block, 0, NOBODY) };
-        let remote = runs::remote_for(extent, self.block.port());
-        LogRecord::of(self.record::<L>(Class::Block, runs::RUN, remote).with_inside_port(0))
+        let remote = run_record::remote_for(extent, self.block.port());
+        LogRecord::of(self.record::<L>(Class::Block, run_record::RUN, remote).with_inside_port(0))
     }
 
     fn record<L: Layout>(self, class: Class, number: u8, remote: SocketAddrV4) -> LogRecord<L> {
@@ -269,7 +269,7 @@ impl BlockEvent {
         let (since_ms, subscriber) = (block.contents().since_ms, block.subscriber_name());
         let [last_port, subscribers, _] = block.contents().skew_ms;
         let run = match block.class() {
-            Class::Block => runs::read(block).map(|(run, _)| run.extent),
+            Class::Block => run_record::read(block).map(|(run, _)| run.extent),
             _ => (usize::from(block.protocol_number()) >= HAPPENINGS.len())
                 .then_some(Extent { last_port, subscribers }),
         };

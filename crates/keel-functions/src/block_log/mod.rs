@@ -10,6 +10,7 @@
 pub(crate) mod count;
 mod event;
 pub(crate) mod flows;
+pub(crate) mod run_record;
 pub(crate) mod runs;
 mod stored;
 pub(crate) mod switch;

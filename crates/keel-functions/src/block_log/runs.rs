@@ -10,37 +10,23 @@
 //! A reader takes a block's release to prove that it was nobody's until the next event. So one within a run is followed, in the same
 //! step, by word that the run is still held.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 
 use keel_state::{Record, Side, Slot};
 
 use super::count::Count;
 use super::event::LogRecord;
+use super::run_record::{RUN, remote_for};
 use super::{BlockEvent, Happening, block_key, log_assignment, publish, release_record, room_to_assign};
 use crate::flow::{Class, index_for};
 use crate::plan::{LogPlan, NatPlan, Sinks};
-use crate::{DropReason, Extent, Flow, Layout, Run, State, SubscriberName};
+use crate::{DropReason, Flow, Layout, Run, State, SubscriberName};
 
-/// The protocol number of a run's record, which is of a block's class.
-pub(super) const RUN: u8 = 1;
 /// How many blocks one call sees to, and how many are released in one step of it.
 const BLOCKS_IN_CALL: usize = 48;
 const BLOCKS_IN_STEP: usize = 4;
 /// One packet must not make its worker seem hung. The next goes on.
 const CALLS_FOR_PACKET: usize = 8;
-
-/// What a run's record has in place of a remote end.
-pub(super) fn remote_for(Extent { last_port, subscribers }: Extent, first_port: u16) -> SocketAddrV4 {
-    SocketAddrV4::new(Ipv4Addr::from_bits(u32::from(last_port) << 16 | u32::from(subscribers)), first_port)
-}
-
-/// The run that a record of a block's class is for, if any, and how many blocks in it have records too. That is its inside port.
-pub(crate) fn read<L: Layout>(record: &Flow<L>) -> Option<(Run, u16)> {
-    let (ends, bits) = (record.as_ipv4(), record.as_ipv4().remote().ip().to_bits());
-    let extent = Extent { last_port: (bits >> 16) as u16, subscribers: bits as u16 };
-    let run = Run { subscriber: *ends.inside().ip(), start: ends.external(), extent };
-    (record.protocol_number() == RUN && run.is_sound()).then(|| (run, ends.inside().port()))
-}
 
 /// Whether a run in the log has the block of an `external` port.
 #[inline]

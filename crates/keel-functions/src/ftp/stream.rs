@@ -84,7 +84,7 @@ impl Stream {
                 place if self.phase == IDLE || !(1..=self.taken.into()).contains(&place) => {
                     edited.data.push(byte)
                 }
-                place if self.phase == EDITED && place == self.taken.into() => {
+                place if self.phase == EDITED && place == i64::from(self.taken) => {
                     edited.data.extend(self.text())
                 }
                 _ => {}

@@ -12,7 +12,7 @@ use std::time::Duration;
 use keel_packet::{Headers, Protocol};
 use keel_state::{Side, Slot};
 
-use super::{Middlebox, leases};
+use super::Middlebox;
 use crate::flow::Port;
 use crate::mapping::{ForwardRecord, Lease};
 use crate::{DropReason, Flow, Forward, ForwardedPort, Layout, State, flow};
@@ -129,7 +129,7 @@ impl<L: Layout> Middlebox<L> {
             state.now().millis_since(it.until) >= 0 || !self.may_lease(state, *ends.inside().ip())
         };
         if record.lease().is_some_and(has_lapsed) {
-            leases::replace(state, slot, record, None);
+            replace_lease(state, slot, record, None);
             return true;
         }
         let is_wanted = record.contents().flows > 0
@@ -153,6 +153,18 @@ pub(super) fn until_review<L: Layout>(state: &State<'_, L>, record: ForwardRecor
     }
     let waits_for_flows = record.is_on_demand() && record.contents().flows > 0;
     record.with_deadline(state.now().after(if waits_for_flows { REVIEW_IN_USE } else { REVIEW }))
+}
+
+/// Gives the record in `slot` a `lease`, or takes that away. The occupancy would not notice an update of it.
+pub(super) fn replace_lease<L: Layout>(
+    state: &mut State<'_, L>,
+    slot: Slot,
+    record: ForwardRecord<L>,
+    lease: Option<Lease>,
+) {
+    let record = until_review(state, record.with_lease(lease));
+    state.remove(slot);
+    state.insert(&record).expect("it takes the room that it had");
 }
 
 /// Counts a `flow` that has ended, and that shared the port of a forward.

@@ -10,7 +10,7 @@ use keel_packet::{Headers, Protocol};
 use keel_state::{Side, Slot};
 
 use super::Middlebox;
-use super::forwards::until_review;
+use super::forwards::{replace_lease, until_review};
 use crate::mapping::{ForwardRecord, Lease};
 use crate::pcp::{Failure, Granted, Wish};
 use crate::{Flow, Forward, ForwardedPort, Layout, State};
@@ -18,18 +18,6 @@ use crate::{Flow, Forward, ForwardedPort, Layout, State};
 fn record_of<L: Layout>(state: &mut State<'_, L>, forward: Forward) -> Option<(Slot, ForwardRecord<L>)> {
     let sought = ForwardRecord::<L>::between(forward.protocol, forward.inside, forward.external);
     ForwardRecord::find(state, Side::Inside, &sought).filter(|(_, it)| it.is_forward())
-}
-
-/// Gives the record in `slot` a `lease`, or takes that away. The occupancy would not notice an update of it.
-pub(super) fn replace<L: Layout>(
-    state: &mut State<'_, L>,
-    slot: Slot,
-    record: ForwardRecord<L>,
-    lease: Option<Lease>,
-) {
-    let record = until_review(state, record.with_lease(lease));
-    state.remove(slot);
-    state.insert(&record).expect("it takes the room that it had");
 }
 
 impl<L: Layout> Middlebox<L> {
@@ -63,8 +51,11 @@ impl<L: Layout> Middlebox<L> {
                 _ => will_do(external).map(|()| Granted { external, lifetime_s }),
             };
         }
-        let lease =
-            Lease { nonce: wish.nonce, until: state.now().after(Duration::from_secs(lifetime_s.into())) };
+        let lease = Lease {
+            nonce: wish.nonce,
+            granted: state.now(),
+            until: state.now().after(Duration::from_secs(lifetime_s.into())),
+        };
         let known =
             state.derived().lease_at(Side::Inside, wish.protocol, inside).and_then(|it| record_of(state, it));
         if let Some((slot, record)) = known {
@@ -76,7 +67,7 @@ impl<L: Layout> Middlebox<L> {
                 state.update(slot, &until_review(state, record.with_lease(Some(lease))));
                 return Ok(Granted { external, lifetime_s });
             }
-            replace(state, slot, record, None);
+            replace_lease(state, slot, record, None);
             state.end_step();
         }
         if lifetime_s == 0 {
@@ -90,7 +81,7 @@ impl<L: Layout> Middlebox<L> {
         let forward = Forward::new(wish.protocol, external, inside);
         self.join_forward(state, forward, Side::Inside, 0)?;
         let (slot, record) = record_of(state, forward).expect("it has just been stored");
-        replace(state, slot, record, Some(lease));
+        replace_lease(state, slot, record, Some(lease));
         metered.inspect(|&it| self.rate_limiter.spend(it));
         Ok(Granted { external, lifetime_s })
     }
@@ -99,14 +90,13 @@ impl<L: Layout> Middlebox<L> {
     fn may_have(&mut self, state: &State<'_, L>, subscriber: Ipv4Addr, external: SocketAddrV4) -> bool {
         self.plan.nat.as_ref().zip(self.plan.class_of(subscriber).translation).is_some_and(
             |(nat, translation)| {
-                nat.offers(translation.pool, *external.ip())
-                    && crate::nat::address_for(
-                        nat,
-                        translation.pool,
-                        state.shard(),
-                        state.derived(),
-                        subscriber.into(),
-                    ) == Some(*external.ip())
+                crate::nat::address_for(
+                    nat,
+                    translation.pool,
+                    state.shard(),
+                    state.derived(),
+                    subscriber.into(),
+                ) == Some(*external.ip())
                     && nat.block_around(external.port()).is_some()
                     && !nat.is_kept_from(Some(subscriber), external)
             },
@@ -158,7 +148,7 @@ impl<L: Layout> Middlebox<L> {
             if let Some((slot, record)) = record_of(state, forward)
                 && record.lease().is_some_and(|it| it.nonce == [0; 12])
             {
-                replace(state, slot, record, None);
+                replace_lease(state, slot, record, None);
             }
             state.end_step();
         }
@@ -171,7 +161,7 @@ impl<L: Layout> Middlebox<L> {
         let found = record_of(state, Forward::new(ends.protocol(), ends.external(), ends.inside()));
         found
             .filter(|(_, it)| it.is_lease())
-            .map(|(slot, record)| replace(state, slot, record, None))
+            .map(|(slot, record)| replace_lease(state, slot, record, None))
             .is_some()
     }
 

@@ -13,7 +13,7 @@ impl Occupancy {
     /// Counts the record of a block or a run in, with a `step` of 1, or out, with -1.
     pub(super) fn count_logged<L: Layout>(&mut self, record: &Flow<L>, step: i32) {
         self.logged_blocks = self.logged_blocks.strict_add_signed(step as isize);
-        match block_log::runs::read(record) {
+        match block_log::run_record::read(record) {
             Some((run, blocks)) if step > 0 => self.runs.insert(run, blocks),
             Some((run, _)) => self.runs.remove(run),
             None => {}

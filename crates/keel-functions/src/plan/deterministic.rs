@@ -11,7 +11,7 @@ use super::range_map::RangeMap;
 use super::ties::Tie;
 use super::{Addresses, NatPlan, Plan, SettingsError};
 use crate::run::Runs;
-use crate::{AddressRange, ClassSettings, Extent, PoolSettings, PortLayout, Run};
+use crate::{AddressRange, ClassSettings, Extent, Policy, PoolSettings, PortLayout, Run};
 
 /// The first port above the well-known ones (RFC 7422, section 2).
 const USUAL_FIRST_PORT: u16 = 1024;
@@ -284,5 +284,16 @@ fn check_cover(
             "add one, or list that in the class's `except`",
         )),
         None => Ok(()),
+    }
+}
+
+impl Policy {
+    /// All that its settings tie. What is wrong with those is left out here, and named when the plan is checked.
+    pub(super) fn ties(&self) -> Vec<Tie> {
+        let one_to_one = self.nat.one_to_one.iter().filter(|it| it.inside.len() == it.external.len());
+        let one_to_one =
+            one_to_one.map(|it| Tie { subscribers: it.inside, external: it.external.first(), ratio: 1 });
+        let classes = self.subscribers.classes.iter();
+        classes.flat_map(|class| ties(class, &self.nat.pools)).chain(one_to_one).collect()
     }
 }

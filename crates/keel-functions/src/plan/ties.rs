@@ -9,8 +9,8 @@ use keel_state::ShardId;
 
 use super::check::error;
 use super::range_map::RangeMap;
-use super::{Addresses, Plan, SettingsError, deterministic};
-use crate::{AddressRange, Policy};
+use super::{Addresses, Plan, SettingsError};
+use crate::AddressRange;
 
 /// Consecutive subscribers on consecutive addresses, `ratio` on each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,17 +35,6 @@ impl Tie {
             let end = first.to_bits().saturating_add(self.ratio - 1).min(last);
             (self.address_of(first), AddressRange::new(first, end.into()).expect("it has the first"))
         })
-    }
-}
-
-impl Policy {
-    /// All that its settings tie. What is wrong with those is left out here, and named when the plan is checked.
-    pub(super) fn ties(&self) -> Vec<Tie> {
-        let one_to_one = self.nat.one_to_one.iter().filter(|it| it.inside.len() == it.external.len());
-        let one_to_one =
-            one_to_one.map(|it| Tie { subscribers: it.inside, external: it.external.first(), ratio: 1 });
-        let classes = self.subscribers.classes.iter();
-        classes.flat_map(|class| deterministic::ties(class, &self.nat.pools)).chain(one_to_one).collect()
     }
 }
 

@@ -11,14 +11,14 @@ use crate::realms::{self, with_realms};
 use crate::rig::{Rig, settings};
 use crate::wire::{CLIENT, SERVER, ends, subscriber, udp, udp_with, with_port};
 
-const ON: &str = "pcp.address = '192.0.0.9'\n";
+pub const ON: &str = "pcp.address = '192.0.0.9'\n";
 const PCP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 0, 9), 5351);
 const PREFER_FAILURE: [u8; 4] = [2, 0, 0, 0];
 const NOT_AUTHORIZED: u8 = 2;
 const OVER_QUOTA: u8 = 10;
 
 /// A MAP of UDP.
-fn map(inside: SocketAddrV4, suggested: u16, lifetime_s: u32) -> Vec<u8> {
+pub fn map(inside: SocketAddrV4, suggested: u16, lifetime_s: u32) -> Vec<u8> {
     let [own, any] = [*inside.ip(), Ipv4Addr::UNSPECIFIED].map(|it| it.to_ipv6_mapped().octets());
     let ports = [inside.port(), suggested].map(u16::to_be_bytes).concat();
     [&[2, 1, 0, 0][..], &lifetime_s.to_be_bytes(), &own, b"twelve bytes", &[17, 0, 0, 0], &ports, &any]
@@ -44,7 +44,7 @@ fn number(bytes: &[u8]) -> u32 {
 }
 
 /// The external end and the lifetime, or the result code.
-fn granted(rig: &mut Rig, request: &[u8]) -> Result<(SocketAddrV4, u32), u8> {
+pub fn granted(rig: &mut Rig, request: &[u8]) -> Result<(SocketAddrV4, u32), u8> {
     let answer = ask(rig, SocketAddrV4::new(number(&request[20..24]).into(), 5350), request);
     assert_eq!(answer[24..42], request[24..42]);
     let external = SocketAddrV4::new(number(&answer[56..60]).into(), number(&answer[42..44]) as u16);
@@ -149,7 +149,7 @@ fn a_forward_of_the_policy_is_reported_and_cannot_be_ended() {
 }
 
 #[test]
-fn a_mapping_ends_with_pcp_or_at_an_operators_word_and_moves_off_a_retired_address() {
+fn a_mapping_ends_with_pcp_or_at_an_operators_word_and_keeps_a_retired_address_until_then() {
     let ways: [fn(&mut Rig); 2] = [|rig| drop(rig.apply("")), |rig| rig.end_flows(|it| it.is_lease())];
     for end in ways {
         let mut rig = Rig::new(ON);
@@ -158,10 +158,12 @@ fn a_mapping_ends_with_pcp_or_at_an_operators_word_and_moves_off_a_retired_addre
         assert_eq!(rig.inbound(&udp(SERVER, own)), Err(NoFlow));
     }
     let mut rig = Rig::new(ON);
-    granted(&mut rig, &map(CLIENT, 0, 999)).unwrap();
+    let before = granted(&mut rig, &map(CLIENT, 0, 999));
     rig.apply(&format!("{ON} nat.pool = ['198.18.0.2']"));
-    let moved = (0..2).map(|_| (wait(&mut rig, 130), granted(&mut rig, &map(CLIENT, 0, 999))).1).last();
-    assert_eq!(moved.unwrap().map(|it| *it.0.ip()), Ok([198, 18, 0, 2].into()));
+    assert_eq!(granted(&mut rig, &map(CLIENT, 0, 999)), before);
+    rig.end_flows(|it| it.is_lease());
+    wait(&mut rig, 10);
+    assert_eq!(granted(&mut rig, &map(CLIENT, 0, 999)).map(|it| *it.0.ip()), Ok([198, 18, 0, 2].into()));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use keel_state::ShardId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::pcp;
 use crate::rig::{CALENDAR_MS, Rig};
 use crate::wire::{self, CLIENT};
 
@@ -63,7 +64,12 @@ impl Line {
 
     fn walk(&mut self, handover: &Handover) {
         let subscriber = self.subscriber;
-        for flow in self.rig.records().iter().filter(|it| it.is_flow() && it.subscriber() == subscriber) {
+        for flow in self
+            .rig
+            .records()
+            .iter()
+            .filter(|it| (it.is_flow() || it.is_lease()) && it.subscriber() == subscriber)
+        {
             self.rig
                 .pair
                 .transact(ShardId(0), |function, state| _ = function.end_former(state, handover, flow));
@@ -270,4 +276,17 @@ fn a_session_is_kept_while_it_has_flows_and_for_a_day_after_its_stop() {
     assert_eq!(sessions(&line), 1);
     line.wait(200);
     assert_eq!(sessions(&line), 0);
+}
+
+#[test]
+fn a_late_report_ends_only_the_former_customers_mappings() {
+    let mut line = Line::new(&format!("{ROOM}\n{}", pcp::ON));
+    line.hear(1, Start);
+    for customer in [1, 2] {
+        pcp::granted(&mut line.rig, &pcp::map(wire::with_port(CLIENT, customer), 0, 7000)).unwrap();
+        line.wait(300);
+    }
+    line.take(line.aged(2, Interim, 400));
+    let leases = line.rig.records().into_iter().filter(Flow::is_lease);
+    assert_eq!(Vec::from_iter(leases.map(|it| it.inside().port())), [2]);
 }

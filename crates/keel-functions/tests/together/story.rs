@@ -623,7 +623,8 @@ impl Story {
         [FORWARDS, LAYOUT, ONE_TO_ONE, PCP, "0.pool"].into_iter().for_each(|it| draft.remove(it));
         assert!(self.apply(draft), "forwards cannot be removed");
         // An address's counters of identifications belong to no flow, and last for a timeout of their own.
-        let last = self.cluster.now() + draft::LONGEST_TIMEOUT_S;
+        // What FTP's gateway knows of a connection outlasts that by up to a minute.
+        let last = self.cluster.now() + draft::LONGEST_TIMEOUT_S + 60.0;
         while !self.judge.is_empty() || self.cluster.now() < last && !self.cluster.rig.records().is_empty() {
             self.wait();
             self.compare();

@@ -15,7 +15,7 @@ use crate::support::{TestLab, server, spec};
 const FETCHES: usize = 24;
 
 fn page() -> String {
-    (0..9000).map(|line| format!("{line}\n")).collect()
+    (0..30_000).map(|line| format!("{line}\n")).collect()
 }
 
 fn start_servers(lab: &TestLab) -> Result<()> {
@@ -25,6 +25,8 @@ fn start_servers(lab: &TestLab) -> Result<()> {
     fs::write(format!("{root}/page"), page())?;
     let settings = "listen=YES\nanonymous_enable=YES\nconnect_from_port_20=YES\nseccomp_sandbox=NO";
     fs::write(&config, format!("{settings}\nanon_root={root}\nsecure_chroot_dir={root}\n"))?;
+    // curl gives up if "transfer complete" overtakes the data connection, which may pass through another node. So the page must not fit.
+    host.run(command("sysctl").arg("net.ipv4.tcp_wmem=4096 16384 16384"))?;
     site.daemon("vsftpd").start(&host, &["vsftpd", &config])?;
     site.daemon("tftpd").start(&host, &["in.tftpd", "--foreground", "--ipv4", "--secure", &root])?;
     wait::until("both servers to listen", || {
@@ -51,7 +53,7 @@ fn serve_through_a_kill(wire: Wire) -> Result<()> {
     start_servers(&lab)?;
     let active = "--interface 100.64.0.1 --ftp-port 100.64.0.1";
     let error = fetch(&lab, active, "ftp://198.19.0.1", 1).expect_err("the gateway is off").to_string();
-    assert!(error.contains("PORT"), "{error}");
+    assert!(error.contains("curl: (30)"), "it is not the command that has failed: {error}");
     wait::until("the gateways to be on", || apply(&lab, &["nat.gateways=['ftp', 'tftp']"], "--yes"))?;
 
     let phone = ipv6_subscriber(1, 1);

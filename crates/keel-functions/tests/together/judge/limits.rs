@@ -78,7 +78,7 @@ impl Judge {
         self.terms.settings.flows.max == SMALL_TABLE
     }
 
-    fn most_blocks_of(&self, subscriber: &str) -> usize {
+    pub(super) fn most_blocks_of(&self, subscriber: &str) -> usize {
         let flows = self
             .flows
             .iter()

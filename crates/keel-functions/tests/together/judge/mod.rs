@@ -63,6 +63,8 @@ pub struct Flow {
     pub prefix: Option<Ipv6Addr>,
     pub state: State,
     pub connection: u32,
+    /// Whether it is a connection whose FINs have both been acknowledged.
+    is_finished: bool,
     /// What becomes of it is a matter of TCP's finer points, which other tests have. The story ends it.
     pub is_unclear: bool,
     /// Its SYN may wait, and it has had no event in the flow log. That is due with the answer.
@@ -355,6 +357,7 @@ impl Judge {
         };
         assert!(fate == expected, "a live flow is cut or changed: {fate:?} for {flow:?}");
         let mut flow = Flow { state, is_unclear: flow.is_unclear && state != State::Open, ..flow.clone() };
+        flow.is_finished = packet.segment.is_some_and(|it| it.step == Step::LastAck);
         if state == State::Answered {
             self.expect_awaited_event(&mut flow);
         }
@@ -410,6 +413,7 @@ impl Judge {
             prefix,
             state: if segment.is_some() { State::Unanswered } else { State::Open },
             connection: segment.map_or(0, |it| it.connection),
+            is_finished: false,
             is_unclear: is_unclear || may_wait,
             awaits_event: may_wait && self.terms.class(&ends).logs_flows,
             deadline: 0.0,

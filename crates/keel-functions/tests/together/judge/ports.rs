@@ -218,7 +218,9 @@ impl Judge {
             self.may_be_put_on(ends, external.ip()),
             "a port on the wrong address: {external} for {subscriber}"
         );
-        let is_its_own = |it: &Flow| it.port == port && (it.ends == *ends || is_mapping(it));
+        self.give_back_closed_port(ends, external);
+        let is_its_own =
+            |it: &Flow| (it.port == port || is_tunnel(ends.protocol)) && (it.ends == *ends || is_mapping(it));
         let is_taken = self.holds(|it| it.has(ends, external) && !is_its_own(it));
         assert!(is_taken != Answer::Yes, "a port is given out that is in use or rests: {external}");
         assert!(!self.terms.is_given_whole(external.ip()), "a port of 1:1 NAT is drawn: {external}");
@@ -236,6 +238,22 @@ impl Judge {
         }
         self.paired.insert(subscriber, external.ip());
         port
+    }
+
+    /// A subscriber that can get no further block may have the port of its own finished connection at once (notices.md).
+    fn give_back_closed_port(&mut self, ends: &Ends, external: SocketAddr) {
+        let subscriber = self.terms.subscriber(ends).unwrap();
+        if self.terms.class(ends).block_limit.is_none_or(|it| self.most_blocks_of(&subscriber) < it) {
+            return;
+        }
+        let mut others = self.flows.iter_mut().filter(|it| it.has(ends, external) && it.ends != *ends);
+        let last = others.next_back().filter(|it| it.is_finished && it.subscriber == subscriber);
+        if let Some(flow) = last.filter(|it| !matches!(it.port, Port::Forwarded))
+            && others.all(|it| it.rest.is_some())
+        {
+            flow.rest = Some([0.0, self.now + LATE_S]);
+            self.occasions.insert("a closed connection's port is used again".to_owned());
+        }
     }
 
     fn forward_from(&self, ends: &Ends) -> Option<Forward> {
