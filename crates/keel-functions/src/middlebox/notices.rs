@@ -37,7 +37,8 @@ impl<L: Layout> Middlebox<L> {
             _ => return,
         };
         let Ok((source, destination)) = ip::addresses(packet) else { return };
-        let inside = SocketAddr::new(Realm::address_in(realm, source), 0);
+        let inside = SocketAddr::new(source, 0);
+        let inside = realm.map_or(inside, |it| it.qualify(inside));
         if !ip::is_routable(source) || !ip::is_routable(destination) || !self.plan.is_subscriber(inside.ip())
         {
             return;

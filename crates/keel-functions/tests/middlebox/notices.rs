@@ -2,8 +2,11 @@
 
 use etherparse::{IpNumber, SlicedPacket, TransportSlice};
 use keel_functions::DropReason::{NoFlow, Rejected, UnsupportedProtocol};
+use keel_functions::{Realm, Wide};
 use keel_state::Side::{self, Inside, Outside};
 
+use crate::nat64::{embedded, v6, with_nat64};
+use crate::realms::{self, with_realms};
 use crate::rig::{Connection, Rig};
 use crate::wire::{CLIENT, SERVER, Tcp, edit_ip, ends, udp};
 
@@ -78,4 +81,26 @@ fn notices_are_paced_and_can_be_muted() {
     assert_eq!(rig.outbound(&stray), Err(NoFlow));
     assert_eq!((0..1000).filter_map(|_| notice(&mut rig, Inside, &stray)).count(), 49);
     assert_eq!(notice(&mut Rig::new("path.icmp_errors = false"), Inside, &stray), None);
+}
+
+#[test]
+fn a_notice_goes_back_into_its_senders_realm() {
+    let stray = Tcp::at(1).ack(2).between(CLIENT, SERVER);
+    let sctp = edit_ip(&udp(CLIENT, SERVER), |ip| ip.protocol = IpNumber(132));
+    for realm in [Realm::Numbered(300), Realm::Softwire(*v6::CLIENT.ip())] {
+        for packet in [&stray, &sctp, &udp(CLIENT, SERVER), &Tcp::syn(7).between(CLIENT, SERVER)] {
+            let mut rig = Rig::<Wide>::in_layout(1, &with_realms(REJECT));
+            let [plain, enveloped] =
+                [None, Some(realm)].map(|it| rig.outcome(Inside, &realms::from(it, packet)).0.remove(0).1);
+            let inner = &enveloped[enveloped.len() - plain.len()..];
+            assert_eq!((&enveloped, &inner[16..]), (&realms::to(realm, inner), &plain[16..]));
+        }
+    }
+}
+
+#[test]
+fn a_subscriber_of_nat64_is_reset_in_ipv6() {
+    let (mut rig, far) = (Rig::<Wide>::in_layout(1, &with_nat64("")), embedded(SERVER));
+    let (left, _) = rig.outcome(Inside, &v6::tcp(&Tcp::at(1).ack(2), v6::CLIENT, far));
+    assert_eq!(left, [(Inside, v6::tcp(&Tcp::rst(2).window(0), far, v6::CLIENT))]);
 }
