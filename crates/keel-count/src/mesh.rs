@@ -12,10 +12,9 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::callgrind::{self, Dump};
-use crate::cluster::Wire;
 use crate::hosts::{Hosts, Kind, LARGE_POOL};
 use crate::kernel::kernel;
-use crate::node::{Node, Worker, carry_from, either, entry, introduce};
+use crate::node::{Node, Wire, Worker, carry_from, either, entry, introduce};
 use crate::router::{self, OnWire};
 use crate::scenes::{INBOUND_SHARE, PACKETS_PER_S, SLOW_HEARTBEAT_MS, TCP_SHARE};
 

@@ -3,21 +3,32 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use keel::config::Config;
 use keel::node::{LoneWorker, Wide};
 use keel::wire::NextHop;
 use keel_cluster::Registration;
 use keel_state::testing::first_entry;
 use keel_state::{Entry, Member, NodeId, ShardId, Slot};
+use strum::Display;
 use zerocopy::IntoBytes;
 
-use crate::cluster::Wire;
 use crate::kernel::kernel;
 use crate::rings::{Cards, Frame};
 use crate::router::{OnWire, ROUTER_MAC};
 
 /// Longer than a node waits for an answer to ARP.
 const ASKED_EVERY: Duration = Duration::from_millis(200);
+
+/// Between the nodes, and to the router.
+#[derive(Clone, Copy, PartialEq, Eq, Display, ValueEnum)]
+#[strum(serialize_all = "lowercase")]
+pub enum Wire {
+    /// VXLAN and UDP, through a stand-in for the kernel
+    Vxlan,
+    /// Rings, with checksum offload
+    Memif,
+}
 
 pub struct Node {
     pub config: Config,
