@@ -39,3 +39,17 @@ No stage waits for much but its own misses, so time follows instructions: 100 of
 ## Two things that mislead
 - **A knee measured with the lab's switch asleep.** With seven generator threads on twelve CPUs, waking it cost the nodes 38 to 60 ns a packet.
 - **`make count` has six shards and one peer.** The lab gives three nodes 18 shards, and 48 nodes 288. What gathers packets by shard looks far better in the count than it is: see [0311](0311-parking-a-burst-at-a-time.md). `keel-count --nodes` now counts whole clusters.
+
+## After [0311](0311-parking-a-burst-at-a-time.md) and [0312](0312-frames-in-tighter-loops.md)
+`broadband.toml` with `ecmp` and rounds of 150 µs, by `perf`, in three runs by turns. The stage timer was not run again. Looking up did not change, and so shows how alike the runs were.
+
+| Ns a packet | After | Before | After | Limit |
+|---|---:|---:|---:|---:|
+| Parking | 15 | 32 | 14 | 10 |
+| Obeying verdicts | 16 | 30 | 16 | 8 |
+| Releasing, and sending verdicts | 9 | 9 | 10 | |
+| The cipher | 37 | 47 | 35 | 21 |
+| Looking up | 15 | 15 | 15 | 8 |
+| **All** | **328** | **387** | **312** | **147** |
+
+What is left is flat: the cipher is a ninth, and no other function has a twentieth. The fast path's 377 instructions are as they were. [0313](0313-the-path-beside-the-last-release.md) has the rates.

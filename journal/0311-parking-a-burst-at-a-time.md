@@ -21,8 +21,8 @@ So what stayed costs the same for each packet however many shards and peers ther
 
 | Change | Instructions for a parked packet |
 |---|---|
-| One loop finds the packets that can simply be parked, and a second parks them. Room is checked for all at once | 419 to 310 |
-| One window for the worker, in which a ticket's number is its packet's place. A packet that gets no verdict is moved aside to its shard, as before | 269 to 165 |
+| One loop finds the packets that can simply be parked, and a second parks them. Room is checked for all at once | 419 to 310, and later 298 |
+| One window for the worker, in which a ticket's number is its packet's place. A packet that gets no verdict is moved aside to its shard, as before | 269 to 165, and later 123 |
 | A verdict is written straight into its train. The train waits for the wire, where verdicts used to wait in a list of their own | 141 to 110 |
 | Approved frames are addressed as a bundle is | 91 to 69 |
 | Headers are copied with no branch on their length, since TCP's and UDP's come mixed | Not told apart |
@@ -31,5 +31,6 @@ With `broadband.toml` and rounds of 150 µs, `perf` gave 328 and 312 ns a packet
 
 ## Wrong guesses
 - **Each loop came out 1.5 to 1.7 times as long as its estimate**, in spills and bounds checks. A loop with few live values comes nearest, which is why finding and parking are apart.
-- **That verdicts needed a pass of prefetches.** A loop of a hundred instructions overlaps no more page walks than the loop that does the work, so there is now one.
+- **That verdicts needed no pass of prefetches.** One loop in place of two saved 42 instructions, and took 22 ns where the two had taken about 19, in one run each. Two fifths of it was waiting for the window's own lines.
+  So a read's first verdict now has the next 256 packets prefetched, in the order in which they were parked. That was not timed by itself.
 - **That fewer bytes would pay for their instructions.** A byte costs about 0.35 ns, through the cipher twice and between cores. A ticket without its node saves 10 bytes, and a verdict with only the changed bytes 10 to 22, but each needs 10 to 25 instructions and a new format. Neither was built.
