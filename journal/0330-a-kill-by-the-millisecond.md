@@ -86,3 +86,5 @@ The next are from 32 quiet vCPUs of a Zen 3, which is about 1.6 times as slow. T
 | `national.toml --scale 0.016`, two workers, 36 s | 5 | 130 | 1.13 | 0.007 | 0.006 | 29, 20 | 0.7 |
 
 The generator kept up with all four, which had [all been void](0261-what-a-takeover-costs.md#earlier-runs). `hot-pool` was overloaded before any fault, with 63% of its packets delivered. `surge` lost most while it copied. On that machine a survivor ran 14 rounds a millisecond at best at pace 1, with no copy under way, which is about 85% busy. That leaves no room for the quarter that a takeover adds, so **pace 1 needs cheaper packets there**, and no order of work will do.
+
+**`make number` was not run**, on this code or any before it here, so no pace has passed by its whole rule. The last two rows on the Zen 5 still had the prefetch for bursts, and one bit for each refused flow.
