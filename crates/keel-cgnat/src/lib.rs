@@ -28,5 +28,7 @@ use keel_node::{now, output, process, router_filter};
 
 pub use keel_functions::{Narrow, Wide};
 
+#[doc(hidden)]
+pub use self::node::rehearse_radius;
 pub use self::node::start_extension;
 pub use self::service::Nat;

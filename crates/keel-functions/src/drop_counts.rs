@@ -21,7 +21,7 @@ const MOST_CALLED: usize = 4096;
 pub struct DropCounts {
     /// By an address of the pool, or by a subscriber that is not translated.
     pub by_address: Vec<(SubscriberName, u64)>,
-    /// Those that would have opened a flow to a subscriber, had there been room for one more from outside.
+    /// Not sampled: those that would have opened a flow to a subscriber, had there been room for one more from outside.
     pub refused_callers: BTreeMap<(ShardId, SubscriberId), u64>,
 }
 
@@ -57,7 +57,7 @@ impl DropCounter {
 
     pub fn note_refused_caller(&mut self, shard: ShardId, called: SubscriberId) {
         if self.refused_callers.len() < MOST_CALLED || self.refused_callers.contains_key(&(shard, called)) {
-            *self.refused_callers.entry((shard, called)).or_default() += u64::from(SAMPLE);
+            *self.refused_callers.entry((shard, called)).or_default() += 1;
         }
     }
 

@@ -28,6 +28,11 @@ fn nor_any_of_a_seed_in_envelopes() {
     mutate_seeds_of("envelopes");
 }
 
+#[test]
+fn nor_any_of_an_accounting_message() {
+    mutate_seeds_of("radius");
+}
+
 /// A short search with no coverage to guide it. `KEEL_FUZZ_ROUNDS` makes it longer.
 fn mutate_seeds_of(name: &str) {
     let target = TARGETS.iter().find(|target| target.name == name).unwrap();

@@ -152,6 +152,14 @@ struct Up {
     /// Change every node's configuration, as in node.workers=2
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<Setting>,
+    /// Change one node's configuration, as in 0:node.workers=2
+    #[arg(long = "set-on", value_name = "NODE:KEY=VALUE", value_parser = setting_of_node)]
+    node_settings: Vec<(usize, Setting)>,
+}
+
+fn setting_of_node(text: &str) -> Result<(usize, Setting)> {
+    let (node, setting) = text.split_once(':').unwrap_or_default();
+    Ok((node.parse()?, setting.parse()?))
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -234,6 +242,7 @@ impl Up {
             ipv6,
             bgp,
             settings,
+            node_settings,
         } = self;
         let direct = steering == Steering::Direct;
         if nodes == 2 {
@@ -249,6 +258,7 @@ impl Up {
             zones,
             pool,
             settings,
+            node_settings,
             direct,
             fencing,
             ipv6,

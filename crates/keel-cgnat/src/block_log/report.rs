@@ -79,6 +79,11 @@ impl Report {
         files.map(move |file| (file, line::sealed(file, object.clone())))
     }
 
+    /// Whether each of its lines gives it back.
+    pub fn reads_back(&self) -> bool {
+        self.lines().all(|(file, line)| Self::read(file, line.trim_ascii_end()).as_ref() == Some(self))
+    }
+
     /// `None` if the line is damaged.
     pub fn read(file: ShardId, line: &[u8]) -> Option<Self> {
         line::is_sound(file, line).then(|| serde_json::from_slice(line).ok())?

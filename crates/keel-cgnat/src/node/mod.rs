@@ -36,6 +36,7 @@ use keel_state::{Entry, Member, ShardId};
 use tokio::time::timeout;
 
 use self::log_host::LogHost;
+pub use self::radius::rehearse as rehearse_radius;
 use crate::admin::{
     Census, Holds, Location, Notices, Request, Response, Search, ShardCounts, WorstAddresses,
 };

@@ -28,21 +28,21 @@ impl<L: Layout> Middlebox<L> {
         mapping::find(state, Side::Inside, flow).is_some_and(|(_, it)| is_same(it)) && self.end(state, flow)
     }
 
-    /// Returns whether this one was in the sample.
     #[inline(always)]
-    pub(super) fn count_drop(&mut self, side: Side, packet: &[u8]) -> bool {
-        side == Side::Outside && self.drop_counter.samples_next() && self.count_destination(packet)
+    pub(super) fn count_drop(&mut self, side: Side, packet: &[u8]) {
+        if side == Side::Outside && self.drop_counter.samples_next() {
+            self.count_destination(packet);
+        }
     }
 
     #[inline(never)]
-    fn count_destination(&mut self, packet: &[u8]) -> bool {
-        let Ok((_, destination)) = ip::addresses(packet) else { return false };
+    fn count_destination(&mut self, packet: &[u8]) {
+        let Ok((_, destination)) = ip::addresses(packet) else { return };
         let address = self.plan.subscriber_name_at(SocketAddr::new(destination, 0));
-        let is_ours = self.plan.is_subscriber(destination)
-            || address.id().ipv4().is_some_and(|it| self.plan.is_in_pool(it));
-        if is_ours {
+        if self.plan.is_subscriber(destination)
+            || address.id().ipv4().is_some_and(|it| self.plan.is_in_pool(it))
+        {
             self.drop_counter.note(address);
         }
-        is_ours
     }
 }

@@ -37,7 +37,7 @@ impl<L: Layout> Middlebox<L> {
         packet: &[u8],
         reason: DropReason,
     ) {
-        let is_counted = self.count_drop(parsed.side, packet);
+        self.count_drop(parsed.side, packet);
         // A flood at the pool must stay cheap, and is no subscriber's.
         if parsed.side == Side::Outside && matches!(reason, DropReason::NoFlow | DropReason::NotInPool) {
             return;
@@ -50,7 +50,7 @@ impl<L: Layout> Middlebox<L> {
         let (Some(subscriber), Ok((source, destination))) = (subscriber, ip::addresses(packet)) else {
             return;
         };
-        if is_counted
+        if parsed.side == Side::Outside
             && matches!(reason, DropReason::Quota | DropReason::ClosedQuota | DropReason::InboundShare)
         {
             self.drop_counter.note_refused_caller(state.shard(), subscriber);

@@ -9,9 +9,9 @@ use keel_state::{ShardTime, Side};
 use super::{Plan, SettingsError};
 use crate::{AddressRange, Flow, Layout};
 
-/// How much speaks for a real caller behind a flow from outside: an answer, more packets, and having been there for longer.
+/// How much speaks for a real caller behind a flow from outside: more packets, and having been there for longer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Credence(bool, u64, Duration);
+pub struct Credence(u64, Duration);
 
 impl Plan {
     /// Whether an address's subscribers can be moved off it, while some others are `avoided` already. If not, says why.
@@ -49,30 +49,23 @@ impl Plan {
         self.with_policy(&policy)
     }
 
-    /// `None` unless a flood could have left this record: a flow from outside that is a TCP connection whose handshake never
-    /// ended, or another that has been silent for this long.
+    /// `None` unless the record is a flow from outside that never became an exchange, and has been silent for this long: a TCP
+    /// connection whose handshake never ended, or another flow that its subscriber has never answered.
     pub fn credence_of<L: Layout>(
         &self,
         now: ShardTime,
         flow: &Flow<L>,
         silence: Duration,
     ) -> Option<Credence> {
-        if !flow.is_flow() || flow.is_resting() || flow.opener() != Side::Outside {
+        if !flow.is_flow() || flow.is_resting() || flow.is_asleep() || flow.opener() != Side::Outside {
             return None;
         }
-        let silent_for = self.silence_of(now, flow);
-        let may_be_stray = match flow.protocol() {
-            Protocol::Tcp => !flow.tcp.has_opened() && !flow.has_former(),
-            _ => silent_for >= silence,
+        let is_exchange = match flow.protocol() {
+            // A server answers a forged SYN just as readily.
+            Protocol::Tcp => flow.tcp.has_opened() || flow.has_former(),
+            _ => flow.is_answered(),
         };
-        // A server answers a forged SYN just as readily, and more than once.
-        let is_answered = flow.protocol() != Protocol::Tcp && !flow.is_unattended();
-        may_be_stray.then(|| Credence(is_answered, flow.packets(), silent_for))
-    }
-
-    /// Since the last packet that prolonged a flow.
-    pub fn silence_of<L: Layout>(&self, now: ShardTime, flow: &Flow<L>) -> Duration {
-        let millis = i64::from(self.idle_timeout(flow).millis()) - i64::from(flow.deadline.millis_since(now));
-        Duration::from_millis(millis.max(0) as u64)
+        let silent_for = Duration::from_millis(self.idle_ms(now, flow).max(0) as u64);
+        (!is_exchange && silent_for >= silence).then(|| Credence(flow.packets(), silent_for))
     }
 }

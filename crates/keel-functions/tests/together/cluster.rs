@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use keel_functions::{
-    BlockEvent, Explanation, Flow, FlowEvent, ForwardedPort, LogEntry, Note, Occupancy, OpenedFlow, Plan,
-    Policy, Realm, Settings, Sinks, Wide,
+    BlockEvent, Explanation, Flow, FlowEvent, ForwardedPort, LogEntry, Note, Obstacle, Occupancy, OpenedFlow,
+    Plan, Policy, Realm, SessionEvent, SessionReport, Settings, Sinks, Wide,
 };
 use keel_state::testing::table_of;
 use keel_state::{Cut, Format, HashKey, ShardId, Side, Sizing, Slot, Store, Stores, TableSize};
@@ -92,7 +93,8 @@ impl Cluster {
         let last = steps.last().unwrap();
         let fits = self.shards().all(|shard| {
             let table = self.table(shard);
-            table.records_from(Slot(0)).count() <= last.records_per_shard()
+            table.records_from(Slot(0)).filter(|(_, it)| !it.is_session()).count() + last.sessions_per_shard()
+                <= last.records_per_shard()
                 && table.derived().usage(&running, shard).subscribers <= last.subscribers_per_shard()
         });
         let needs_rejudge = !last.has_subscribers_of(&running) || running.moved_subscriber(last).is_some();
@@ -259,6 +261,50 @@ impl Cluster {
         self.rig.end_flows(|it| chosen.contains(&listed(it).0));
     }
 
+    /// Takes an accounting message about the subscriber of a flow, as its owner does.
+    pub fn account(&mut self, ends: Ends, event: SessionEvent, customer: u32) {
+        let all =
+            Vec::from_iter(self.shards().flat_map(|shard| self.flows_in(shard).map(move |it| (shard, *it))));
+        let (shard, subscriber) = all
+            .iter()
+            .find(|(_, it)| listed(it).0 == ends)
+            .map(|(shard, it)| (*shard, it.subscriber()))
+            .unwrap();
+        let (time_ms, age_s) = (CALENDAR_MS as i64 + (self.now() * 1000.0) as i64, Some(0));
+        let reports = [SessionReport {
+            event,
+            session: customer,
+            account: customer,
+            time_ms,
+            came_ms: time_ms,
+            stamp_s: None,
+            age_s,
+        }];
+        let mut outcome = Ok(());
+        self.rig
+            .pair
+            .transact(shard, |it, state| outcome = it.note_session(state, subscriber, &reports, None));
+        if let Err(Obstacle::Flows(handover)) = outcome {
+            for (_, flow) in all.iter().filter(|(_, it)| it.subscriber() == subscriber) {
+                self.rig.pair.transact(shard, |it, state| _ = it.end_former(state, &handover, flow));
+            }
+            self.rig.pair.transact(shard, |it, state| {
+                outcome = it.note_session(state, subscriber, &reports, Some(&handover))
+            });
+        }
+        outcome.unwrap();
+    }
+
+    /// The flows that may have to make room for callers after a flood.
+    pub fn strays(&self) -> Vec<Ends> {
+        let (owner, plan) = (self.rig.pair.owner(), self.plan());
+        let of_shard = |shard| {
+            let (now, plan) = (owner.owned_time(self.rig.pair.now(), shard).unwrap(), &plan);
+            self.flows_in(shard).filter(move |it| plan.credence_of(now, it, Duration::from_secs(3)).is_some())
+        };
+        self.shards().flat_map(of_shard).map(|it| listed(it).0).collect()
+    }
+
     /// A command that ends a flow with several connections may only make it due, so that it goes within a second.
     pub fn has_overdue_flows(&self) -> bool {
         let (owner, now) = (self.rig.pair.owner(), self.rig.pair.now());
@@ -268,9 +314,14 @@ impl Cluster {
         self.shards().any(|shard| self.flows_in(shard).any(|flow| !flow.is_asleep() && is_due(shard, flow)))
     }
 
-    /// No copy may have a record left, or count anything.
+    /// But for those of sessions, which last for days.
+    pub fn records(&self) -> Vec<Flow<Wide>> {
+        self.rig.records().into_iter().filter(|it| !it.is_session()).collect()
+    }
+
+    /// No copy may have another record left, or count anything.
     pub fn assert_is_empty(&self) {
-        assert_eq!((self.rig.records(), self.rig.live_flows()), (vec![], 0));
+        assert_eq!((self.records(), self.rig.live_flows()), (vec![], 0));
         for shard in self.shards() {
             for engine in [self.rig.pair.owner(), self.rig.pair.backup()] {
                 let occupancy = engine.store(shard).unwrap().derived();

@@ -58,6 +58,7 @@ const SHARED: [Dial; 16] = [
 const OTHERS: [Dial; 24] = [
     ("subscribers.prefixes", &["['100.64.0.0/24']", "['100.64.0.0/24', '100.65.0.0/24']"]),
     ("subscribers.max", &["200", "1000"]),
+    ("subscribers.max_sessions", &["30", "50"]),
     (
         "subscribers.realms",
         &[

@@ -3,10 +3,10 @@
 //! Each story has only a few hosts, protocols and ports, and changes a few settings far more often than the rest. So the same ends
 //! meet again and again, under each policy and in each state.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV4};
 
-use keel_functions::{DropReason, Forward, Outcome, Protocol, Realm};
+use keel_functions::{DropReason, Forward, Outcome, Protocol, Realm, SessionEvent};
 use keel_state::Format;
 use keel_state::Side::{self, Inside, Outside};
 use rand::prelude::*;
@@ -60,6 +60,8 @@ pub struct Story {
     protocols: Vec<Protocol>,
     favourite_keys: Vec<String>,
     connections: u32,
+    /// Each subscriber's last customer, and whether its session is open.
+    customers: BTreeMap<String, (u32, bool)>,
 }
 
 impl Story {
@@ -123,6 +125,7 @@ impl Story {
             protocols,
             favourite_keys,
             connections: 0,
+            customers: BTreeMap::new(),
         };
         story.say(format_args!("{shards} shards are founded with\n{}", story.draft.text()));
         story
@@ -137,7 +140,9 @@ impl Story {
                 0..3 => self.use_ftp(),
                 3..6 => self.use_pcp(),
                 6..25 => self.open_any(),
-                25..72 => self.return_to_a_flow(),
+                25..68 => self.return_to_a_flow(),
+                68..71 => self.account(),
+                71 => self.make_room(),
                 72..84 => self.change_settings(),
                 84..86 => self.roll_back(),
                 86..89 => self.kill_some(),
@@ -501,6 +506,43 @@ impl Story {
         }
     }
 
+    /// A BNG reports on a subscriber that has a flow. It has lost some Stops, and repeats others.
+    fn account(&mut self) {
+        let Some(flow) = self.judge.live().choose(&mut self.random).cloned() else { return };
+        // A shorter prefix has the record of the longer one that begins at the same address.
+        let name = flow.subscriber.split('/').next().unwrap().to_owned();
+        let (last, is_open) = self.customers.get(&name).copied().unwrap_or((0, false));
+        let (event, customer, occasion) = match self.random.random_range(0..3) {
+            0 if last > 1 => (SessionEvent::Stop, last - 1, "a repeated Stop"),
+            1 if is_open => (SessionEvent::Stop, last, "a Stop ends flows"),
+            _ => (SessionEvent::Start, last + 1, if is_open { "a Start ends flows" } else { "a Start" }),
+        };
+        self.note(occasion);
+        self.cluster.account(flow.ends, event, customer);
+        if customer >= last {
+            self.customers.insert(name, (customer, event == SessionEvent::Start));
+        }
+        if customer >= last && is_open {
+            let theirs =
+                self.judge.live().chain(self.judge.sleepers()).filter(|it| it.subscriber == flow.subscriber);
+            self.judge.end(&Vec::from_iter(theirs.map(|it| it.ends)));
+            self.finish_ending();
+        }
+    }
+
+    /// As after a flood.
+    fn make_room(&mut self) {
+        let strays = self.cluster.strays();
+        for flow in self.judge.live().filter(|it| strays.contains(&it.ends)) {
+            let has_opened = flow.ends.protocol == Protocol::Tcp && flow.state == State::Open;
+            assert!(flow.opener == Outside && !has_opened, "{flow:?} is taken for a flood's");
+        }
+        if !strays.is_empty() {
+            self.note("strays make room");
+            self.kill(|it| strays.contains(&it.ends));
+        }
+    }
+
     /// Returns whether `keel apply` took it. If that asks for `--rejudge`, it is given that.
     fn apply(&mut self, draft: Draft) -> bool {
         let changed =
@@ -625,7 +667,7 @@ impl Story {
         // An address's counters of identifications belong to no flow, and last for a timeout of their own.
         // What FTP's gateway knows of a connection outlasts that by up to a minute.
         let last = self.cluster.now() + draft::LONGEST_TIMEOUT_S + 60.0;
-        while !self.judge.is_empty() || self.cluster.now() < last && !self.cluster.rig.records().is_empty() {
+        while !self.judge.is_empty() || self.cluster.now() < last && !self.cluster.records().is_empty() {
             self.wait();
             self.compare();
         }

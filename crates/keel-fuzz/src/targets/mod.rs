@@ -20,6 +20,7 @@ mod ipv6;
 mod map;
 mod messages;
 mod nat64;
+mod radius;
 mod sealed;
 mod tcp;
 mod tunnel;
@@ -32,6 +33,6 @@ macro_rules! targets {
 
 /// Every target.
 pub const TARGETS: &[Target] = targets![
-    admin, bfd, config, envelopes, frames, gateways, heartbeats, ipv6, map, messages, nat64, sealed, tcp,
+    admin, bfd, config, envelopes, frames, gateways, heartbeats, ipv6, map, messages, nat64, radius, sealed, tcp,
     tunnel
 ];

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use keel_lab::Spec;
 use keel_lab::addresses::{Network, SUBSCRIBERS, Side, host};
-use keel_lab::cluster::node_name;
+use keel_lab::cluster::{Wire, node_name};
 use keel_lab::system::{command, run, wait};
 use serde_json::Value;
 
@@ -175,6 +175,23 @@ fn sessions_outlast_the_nodes_that_heard_of_them() -> Result<()> {
     tell("Stop", "f", 3, ",Acct-Session-Time=0")?;
     let verdicts = [of_b.expect_alive(), expect_ended(&of_c), expect_ended(&of_f)];
     ensure!(verdicts.iter().all(Result::is_ok), "{verdicts:#?}");
+    Ok(())
+}
+
+#[test]
+fn a_new_customer_inherits_nothing_on_each_other_wire_through_a_kill() -> Result<()> {
+    for wire in [Wire::Xdp, Wire::Memif, Wire::Dpdk] {
+        let (lab, address) = (lab(Spec { wire, ..spec(3, &[])? })?, "Framed-IP-Address=100.64.0.1");
+        let [flow, bystander] =
+            [1, 2].map(|host| UdpFlow::open(&lab, subscriber(host, 5000), server(host, 70)));
+        let (flow, victim) = (flow?, lab.owner_of(subscriber(1, 5000))?);
+        report(&lab, victim, "Start", "alice", address)?;
+        lab.kill_and_wait(victim)?;
+        flow.expect_alive()?;
+        report(&lab, (victim + 1) % 3, "Start", "bob", address)?;
+        expect_blocked(&flow.server, flow.external, &flow.client).with_context(|| format!("on {wire:?}"))?;
+        bystander?.expect_alive()?;
+    }
     Ok(())
 }
 

@@ -234,3 +234,40 @@ fn callers_return_to_an_open_port_soon_after_a_flood_and_a_kill() -> Result<()> 
     );
     Ok(())
 }
+
+/// The subscriber has room for 200 flows from outside. Most are real and idle, and look no older than the flood's.
+#[test]
+fn idle_exchanges_outlast_a_flood_whose_end_only_the_last_owner_saw() -> Result<()> {
+    let forward = "nat.forwards=[{protocol='udp', external='198.18.0.0:9', inside='100.64.0.1:9'}]";
+    let lab = TestLab::of(&Spec {
+        pool: "198.18.0.0/32".parse()?,
+        ..spec(4, &[forward, "subscribers.flow_limit=400"])?
+    })?;
+    let (game, home) = ("198.18.0.0:9".parse()?, udp(&lab, Side::Inside, subscriber(1, 9))?);
+    for port in 100..220 {
+        let regular = udp(&lab, Side::Outside, server(1, port))?;
+        deliver(&regular, game, &home)?;
+        deliver(&home, server(1, port), &regular)?;
+    }
+    let expect_regulars = || -> Result<()> {
+        let flows = lab.keel(&["flows", "--remote", "198.19.0.1", "--limit", "1000"])?;
+        let count = flows.lines().filter(|it| it.contains("198.19.0.1:") && !it.contains("resting")).count();
+        ensure!(count == 120, "only {count} real callers are left");
+        Ok(())
+    };
+    for (host, has_failover) in [(2, false), (3, true)] {
+        let (dropped, forger) = (lab.counter("drop_quota")?, Forger::new(&lab.host(Side::Outside))?);
+        let flood =
+            Flood::start(move |port| forger.send(&udp_packet(server(64 + host, port), game, b"flood")?));
+        wait::until("the flood to be refused", || {
+            (lab.counter("drop_quota")? > dropped + 4000).then_some(()).context("it is not")
+        })?;
+        drop(flood);
+        if has_failover {
+            lab.kill_and_wait(lab.owner_of(subscriber(1, 9))?)?;
+        }
+        deliver(&udp(&lab, Side::Outside, server(host, 70))?, game, &home)?;
+        expect_regulars()?;
+    }
+    Ok(())
+}

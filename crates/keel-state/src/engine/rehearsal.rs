@@ -22,7 +22,7 @@ impl<F: BurstFunction> Engine<F> {
         owner.set_time(now);
         owner.is_serving().then(|| {
             owner.admit(packet)?;
-            let now = owner.log.clock.time(now);
+            let now = owner.shard_time();
             let (store, faults) = owner.store_and_faults();
             let (changes, emitted) =
                 (&mut Changes::default(), &mut PacketQueue::new(self.settings.held_bytes));

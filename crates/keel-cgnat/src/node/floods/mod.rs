@@ -14,7 +14,6 @@ use keel_state::Engine;
 use tokio::time::sleep;
 
 pub(super) use self::board::Board;
-use self::callers::Callers;
 use self::defence::Defence;
 use crate::config::Config;
 
@@ -28,7 +27,7 @@ pub(super) fn start<L: Layout>(config: &Config, node: &Handle) -> Board {
 }
 
 async fn watch<L: Layout>(node: Handle, board: Board) {
-    let (mut callers, mut counted_at) = (Callers::default(), vec![Instant::now(); node.workers()]);
+    let (mut making_room, mut counted_at) = (tokio::spawn(async {}), vec![Instant::now(); node.workers()]);
     loop {
         sleep(COUNT_EVERY).await;
         let (mut by_address, mut refused) = (BTreeMap::new(), BTreeMap::new());
@@ -42,8 +41,8 @@ async fn watch<L: Layout>(node: Handle, board: Board) {
             add_rates(&mut refused, counts.refused_callers, seconds);
         }
         board.set_rates(by_address);
-        for (shard, subscribers) in callers.floods_that_ended(Instant::now(), &refused) {
-            tokio::spawn(callers::make_room::<L>(node.clone(), shard, subscribers));
+        if making_room.is_finished() && !refused.is_empty() {
+            making_room = tokio::spawn(callers::make_room::<L>(node.clone(), refused));
         }
     }
 }
@@ -51,5 +50,5 @@ async fn watch<L: Layout>(node: Handle, board: Board) {
 fn add_rates<K: Ord>(rates: &mut BTreeMap<K, u64>, counts: impl IntoIterator<Item = (K, u64)>, seconds: f64) {
     counts
         .into_iter()
-        .for_each(|(key, count)| *rates.entry(key).or_default() += (count as f64 / seconds) as u64);
+        .for_each(|(key, count)| *rates.entry(key).or_default() += (count as f64 / seconds).ceil() as u64);
 }

@@ -164,7 +164,7 @@ pub(super) fn subscribers(plan: &Plan, reported: SubscriberName) -> Vec<(ShardId
     found
 }
 
-fn notices(plan: &Plan, report: &Report, came_ms: i64) -> Vec<Notice> {
+pub(super) fn notices(plan: &Plan, report: &Report, came_ms: i64) -> Vec<Notice> {
     let event = match report.event {
         Status::Start => SessionEvent::Start,
         Status::Interim => SessionEvent::Interim,

@@ -139,6 +139,17 @@ fn prefix(value: &[u8]) -> Result<Option<SubscriberName>, Fault> {
     Ok(is_kept.then(|| SubscriberName::of_prefix(Ipv6Addr::from(octets), length)))
 }
 
+/// The datagram as a client would sign it, if it is as long as it says.
+pub(super) fn signed(datagram: &[u8], secret: &[u8]) -> Vec<u8> {
+    let mut signed = datagram.to_vec();
+    if let [_, _, high, low, ..] = *datagram
+        && let Some(attributes) = datagram.get(HEADER_LEN..u16::from_be_bytes([high, low]).into())
+    {
+        signed[4..HEADER_LEN].copy_from_slice(&digest(&[&datagram[..4], &[0; 16], attributes, secret]));
+    }
+    signed
+}
+
 fn digest(parts: &[&[u8]]) -> [u8; 16] {
     parts.iter().fold(Md5::new(), |hash, part| hash.chain_update(part)).finalize().into()
 }

@@ -9,6 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
+use keel_functions::{Plan, SessionReport, SubscriberId};
 use socket2::SockRef;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc::{self, Sender};
@@ -71,6 +72,21 @@ pub(super) fn start(config: &Config, settings: &Radius, files: &Files, host: imp
         });
     })?;
     Ok(board)
+}
+
+/// For the fuzzer: what a node makes of a datagram, which is also tried with the authenticator that it should have. Returns what the
+/// owners would be told.
+pub fn rehearse(plan: &Plan, datagram: &[u8], now_ms: u64) -> Vec<(SubscriberId, SessionReport)> {
+    const SECRET: &[u8] = b"secret";
+    let _ = Request::read(datagram, SECRET);
+    let signed = message::signed(datagram, SECRET);
+    let Ok(request) = Request::read(&signed, SECRET) else { return Vec::new() };
+    assert!(request.response(SECRET).len() <= signed.len(), "an answer is no longer than its request");
+    let realm = signed[1].is_multiple_of(2).then_some(300);
+    let reports = request.reports(timestamp(now_ms), [192, 0, 2, 1].into(), realm).unwrap_or_default();
+    reports.iter().for_each(|it| assert!(it.reads_back(), "{it:?} would not be found on the disk"));
+    let notices = reports.iter().flat_map(|it| lane::notices(plan, it, now_ms as i64));
+    notices.map(|it| (it.subscriber.id(), it.report)).collect()
 }
 
 impl<H: FlowHost> Server<H> {

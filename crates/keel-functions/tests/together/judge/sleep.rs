@@ -38,7 +38,13 @@ impl Judge {
     /// For a flow that has just timed out.
     pub(super) fn let_sleep(&mut self, at: usize) {
         let flow = &self.flows[at];
-        let may_sleep = flow.state != State::Closed || flow.deadline <= flow.former_until;
+        // A former connection that lived at the fault sleeps too, and takes the place of a closed one.
+        let tcp_s = self.terms.class(&flow.ends).timeouts.tcp_s;
+        let has_sleeping_former = self.fault.is_some_and(|it| {
+            it.ended_at < flow.former_until && flow.deadline < it.ended_at + tcp_s + LATE_S
+        });
+        let may_sleep =
+            flow.state != State::Closed || flow.deadline <= flow.former_until || has_sleeping_former;
         if self.fault.is_some_and(|it| flow.deadline < it.ended_at + LONGEST_TIMEOUT_S + LATE_S) && may_sleep
         {
             let is_sure =
