@@ -99,6 +99,10 @@ impl Sections for NatSections {
             );
         }
         log.templates.iter().try_for_each(|it| Templates::new(it).map(drop))?;
+        for (index, it) in log.more_collectors.iter().enumerate() {
+            let checked = it.templates.iter().try_for_each(|it| Templates::new(it).map(drop));
+            checked.map_err(|error| error.context(format!("in `log.more_collectors[{index}]`")))?;
+        }
         check_ipv6(ipv6.is_some(), wire, cluster.mtu, hand_off_mtu)?;
         check_realms(&subscribers, wire)?;
         let fits_hand_off = PathSettings::USUAL_MTU.min(hand_off_mtu);
@@ -124,7 +128,7 @@ impl Sections for NatSections {
             needed * usize::from(cluster.shards)
         );
         log.directory = log.directory.map(|directory| folder.join(directory));
-        if let Some(tls) = &mut log.tls {
+        for tls in log.tls.iter_mut().chain(log.more_collectors.iter_mut().filter_map(|it| it.tls.as_mut())) {
             let files = [&mut tls.ca_file].into_iter().chain(&mut tls.cert_file).chain(&mut tls.key_file);
             files.for_each(|file| *file = folder.join(&file));
         }
@@ -219,6 +223,11 @@ impl Config {
     /// Checks the text of a file. `read_key` is given `cluster.key_file`.
     pub fn parse(text: &str, read_key: impl FnOnce(&Path) -> Result<KeyRing>) -> Result<Self> {
         keel_node::config::Config::parse::<NatSections>(text, read_key).map(Self::of)
+    }
+
+    /// The same, with one of `log.more_collectors` in the place of `log.collector`.
+    pub(crate) fn with_collector(&self, collector: &keel_functions::FurtherCollector) -> Self {
+        Self { log: self.log.with_collector(collector), ..self.clone() }
     }
 
     pub(crate) fn of(common: keel_node::config::Config) -> Self {

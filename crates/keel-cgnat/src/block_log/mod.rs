@@ -56,6 +56,7 @@ mod stand_in;
 mod steps;
 mod survey;
 mod syslog;
+mod tail;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -67,9 +68,9 @@ mod twins;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use keel_cluster::Registration;
-use keel_functions::{CollectorProtocol, FlowEvent, LogEntry, Sinks};
+use keel_functions::{CollectorProtocol, EventKind, FlowEvent, LogEntry, Sinks};
 use keel_state::ShardId;
 
 pub(crate) use self::accounts::{AccountLines, Attribution, FindReports, Found, Keeper, Session};
@@ -101,6 +102,7 @@ use self::sink::{GATHER, QUEUE, gather};
 use self::spool::Spool;
 use self::stand_in::StandIn;
 pub use self::survey::Survey;
+use self::tail::Tail;
 pub(crate) use self::tally::{Count, Tally};
 use self::time::LAPSE_MS;
 pub(crate) use self::time::{
@@ -113,6 +115,8 @@ use crate::process::{calendar_ms, spawn};
 
 /// Added to the node's id. Blocks, flows and `keel resend` have the observation domains below it.
 const FIRST_DOMAIN_OF_ACCOUNTS: u32 = 3 << u16::BITS;
+/// A node that has never sent `log.collector` any accounts begins so many hours back.
+const FIRST_HOURS_OF_ACCOUNTS: u64 = 7 * 24;
 const EXPIRE_EVERY: Duration = Duration::from_secs(600);
 
 /// Where the workers put their reports.
@@ -180,6 +184,7 @@ impl Queues {
                 tokio::join!(serve, stand_in.watch(&host), stand_in.guard_arrears(&host))
             });
         })?;
+        start_tails(config, me, &disk.files, &store, troubles)?;
         FlowLog {
             host: host.clone(),
             store,
@@ -192,16 +197,6 @@ impl Queues {
             let (config, me, host, troubles) = (config.clone(), me.clone(), host.clone(), troubles.clone());
             let (disk, stand_in) = (disk.clone(), stand_in.clone());
             if sink == Sinks::COLLECTOR {
-                if config.log.protocol != CollectorProtocol::Netflow9Udp {
-                    let (config, files, troubles) = (config.clone(), disk.files.clone(), troubles.clone());
-                    let domain = FIRST_DOMAIN_OF_ACCOUNTS + u32::from(me.member.node.0);
-                    spawn("log-accounts", move || {
-                        let collector = config.log.collector.as_deref().expect("it has this sink");
-                        let connect =
-                            || connect_to_collector(collector, &config, domain).context(collector.to_owned());
-                        accounts::export(&files, connect, &troubles);
-                    })?;
-                }
                 spawn("log-collector", move || {
                     collector::run(&config, &me, &queue, &host, &disk, &stand_in, &troubles)
                 })?;
@@ -225,6 +220,39 @@ impl Queues {
         }
         Ok(())
     }
+}
+
+fn start_tails(
+    config: &Config,
+    me: &Registration,
+    files: &Files,
+    flows: &FlowStore,
+    troubles: &Troubles,
+) -> Result<()> {
+    let of_first = config.log.collector.iter().map(|_| (EventKind::Accounts, None));
+    let of_others =
+        config.log.more_collectors.iter().flat_map(|it| it.events.iter().map(move |&kind| (kind, Some(it))));
+    for (kind, other) in of_first.chain(of_others) {
+        let config = other.map_or_else(|| config.clone(), |it| config.with_collector(it));
+        let first_domain = match kind {
+            EventKind::Blocks => 0,
+            EventKind::Flows => flows::FIRST_DOMAIN,
+            EventKind::Accounts if config.log.protocol == CollectorProtocol::Netflow9Udp => continue,
+            EventKind::Accounts => FIRST_DOMAIN_OF_ACCOUNTS,
+        };
+        let tail = Tail {
+            kind,
+            name: other.map(|it| it.name.clone()),
+            config,
+            domain: first_domain + u32::from(me.member.node.0),
+            first_hours: if other.is_some() { 0 } else { FIRST_HOURS_OF_ACCOUNTS },
+            files: files.clone(),
+            flows: flows.clone(),
+            troubles: troubles.clone(),
+        };
+        spawn("log-tail", move || tail.run())?;
+    }
+    Ok(())
 }
 
 /// `spool` is what an earlier run sent to a collector, if this one has none whose thread would see to that.

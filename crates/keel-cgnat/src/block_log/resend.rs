@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use keel_cluster::Registration;
-use keel_functions::{Happening, LogEntry, Plan};
+use keel_functions::{BlockEvent, Happening, LogEntry, Plan, Serial};
 use keel_node::admin::Credentials;
 use keel_node::function::FunctionRequest;
 use keel_state::ShardId;
@@ -143,20 +143,15 @@ impl<'a> Resending<'a> {
         let mut count = 0;
         for ((hour, shard), nodes) in self.files(false).await {
             let mut found = self.lines(FileId { hour, shard }, &nodes, line::event).await;
-            found.retain(|(event, ..)| {
-                event.happening != Happening::Held && self.times.contains(&event.time_ms)
-            });
+            found.retain(|(event, ..)| self.times.contains(&event.time_ms));
             let mut events = Vec::new();
-            for (event, last_port, serial) in found {
-                if event.ports(plan) != Some([event.block.port(), last_port]) {
-                    self.omissions.insert(format!(
+            for line in found {
+                match exported(plan, shard, line) {
+                    Some(its) => events.extend(its),
+                    None => drop(self.omissions.insert(format!(
                         "{} has an earlier cluster's blocks, of another size",
                         folder_name(hour)
-                    ));
-                } else if let Some(serial) = serial {
-                    events.extend(events_of([&(shard, LogEntry::Event(event, serial))]));
-                } else {
-                    events.push(event);
+                    ))),
                 }
             }
             for events in events.chunks(RECORDS_IN_MESSAGE) {
@@ -234,6 +229,20 @@ impl<'a> Resending<'a> {
     fn take<T>(&mut self, node: &Registration, answer: Result<T>) -> Option<T> {
         let note = |why: String| (!why.contains(NO_LOG)).then(|| self.unread.insert(node.name.clone(), why));
         answer.map_err(|error| format!("{error:#}")).map_err(note).ok()
+    }
+}
+
+/// What a collector is sent for one line of blocks, or `None` if the block has another size than the plan's.
+pub(super) fn exported(
+    plan: &Plan,
+    shard: ShardId,
+    (event, last_port, serial): (BlockEvent, u16, Option<Serial>),
+) -> Option<Vec<BlockEvent>> {
+    match serial {
+        _ if event.happening == Happening::Held => Some(Vec::new()),
+        _ if event.ports(plan) != Some([event.block.port(), last_port]) => None,
+        Some(serial) => Some(events_of([&(shard, LogEntry::Event(event, serial))])),
+        None => Some(vec![event]),
     }
 }
 

@@ -12,7 +12,7 @@ const BLOCKS: &str = "the port-block log";
 
 /// What is wrong with each sink, if anything.
 #[derive(Clone, Default)]
-pub(crate) struct Troubles(Arc<Mutex<BTreeMap<[&'static str; 2], String>>>);
+pub(crate) struct Troubles(Arc<Mutex<BTreeMap<[String; 2], String>>>);
 
 impl Troubles {
     pub fn list(&self) -> Vec<String> {
@@ -21,7 +21,10 @@ impl Troubles {
 
     /// While it does, what that may not have read waits on the disks to be sent again, for this node and for those that have gone.
     pub fn lacks_collector(&self) -> bool {
-        self.0.lock().expect("nothing panics under this lock").contains_key(&[BLOCKS, COLLECTOR])
+        self.0
+            .lock()
+            .expect("nothing panics under this lock")
+            .contains_key(&[BLOCKS, COLLECTOR].map(str::to_owned))
     }
 
     /// Takes note of how a sink fared, and logs a change.
@@ -30,20 +33,15 @@ impl Troubles {
     }
 
     /// The same for any `log`.
-    pub(super) fn note_of<T>(
-        &self,
-        log: &'static str,
-        sink: &'static str,
-        consequence: &str,
-        outcome: &Result<T>,
-    ) {
+    pub(super) fn note_of<T>(&self, log: &str, sink: &str, consequence: &str, outcome: &Result<T>) {
         let mut troubles = self.0.lock().expect("nothing panics under this lock");
+        let key = [log, sink].map(str::to_owned);
         match outcome {
-            Ok(_) if troubles.remove(&[log, sink]).is_some() => info!("{log} reaches {sink} again"),
+            Ok(_) if troubles.remove(&key).is_some() => info!("{log} reaches {sink} again"),
             Ok(_) => {}
             Err(error) => {
                 let trouble = format!("{log} does not reach {sink} ({error:#}); {consequence}");
-                if troubles.insert([log, sink], trouble.clone()).is_none() {
+                if troubles.insert(key, trouble.clone()).is_none() {
                     warn!("{trouble}");
                 }
             }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use keel_etcd::{Copied, Forgotten};
+use keel_functions::EventKind;
 
 use super::who::time;
 use crate::admin::Client;
@@ -34,6 +35,9 @@ pub struct Resend {
     /// Send only the events of blocks, of flows, or of accounts.
     #[arg(long, value_enum)]
     only: Option<Kind>,
+    /// Send to the one of `log.more_collectors` with this name, and not to `log.collector`.
+    #[arg(long, value_name = "NAME")]
+    collector: Option<String>,
     /// Send at most so many events a second [default: 8000 over UDP, and otherwise as many as the collector takes].
     #[arg(long, value_name = "EVENTS")]
     rate: Option<NonZeroU32>,
@@ -46,12 +50,30 @@ enum Kind {
     Accounts,
 }
 
+impl From<Kind> for EventKind {
+    fn from(kind: Kind) -> Self {
+        match kind {
+            Kind::Blocks => Self::Blocks,
+            Kind::Flows => Self::Flows,
+            Kind::Accounts => Self::Accounts,
+        }
+    }
+}
+
 impl Resend {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let [from, until] = self.period().map_err(WrongArgument)?;
         let times = from.as_millisecond().max(0) as u64..=until.as_millisecond().max(0) as u64;
         let from_ms = *times.start();
+        let named = |name: &String| {
+            let found = config.log.more_collectors.iter().find(|it| it.name == *name);
+            found.ok_or_else(|| {
+                WrongArgument(format!("`log.more_collectors` has none with the name {name:?}"))
+            })
+        };
+        let further = self.collector.as_ref().map(named).transpose()?;
+        let config = &further.map_or_else(|| config.clone(), |it| config.with_collector(it));
         let collector =
             config.log.collector.as_deref().context("the configuration has no `log.collector`")?;
         let rate = self.rate.map(NonZeroU32::get).or(config.log.protocol.is_udp().then_some(UDP_RATE));
@@ -66,7 +88,8 @@ impl Resend {
             let connection = connect_to_collector(collector, config, DOMAIN)
                 .with_context(|| format!("cannot reach the collector at {collector}"))?;
             let mut resending = Resending::new(&nodes, client.credentials(), times, connection, rate)?;
-            let wants = |kind| self.only.is_none_or(|only| only == kind);
+            let is_usual = |kind: Kind| further.is_none_or(|it| it.events.contains(&kind.into()));
+            let wants = |kind| self.only.map_or(is_usual(kind), |only| only == kind);
             let blocks = if wants(Kind::Blocks) { resending.blocks(&config.plan).await? } else { 0 };
             let flows = if wants(Kind::Flows) { resending.flows().await? } else { 0 };
             let accounts = if wants(Kind::Accounts) { resending.accounts().await? } else { 0 };

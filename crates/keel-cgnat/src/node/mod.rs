@@ -6,7 +6,8 @@
 //! | `log-flows`, `log-flows-out` | take the log of flows to the disks, and from there to the collector |
 //! | `log-flows-twins`, `log-flows-files` | keep its cursors and files on two disks, and delete old ones |
 //! | `log-scrub`, `log-expiry` | keep its files on two disks, and delete old ones |
-//! | `radius`, `log-accounts` | take accounting messages to the disks, and from there to the collector |
+//! | `radius` | takes accounting messages to the disks |
+//! | `log-tail` | each takes one kind of event from this node's disk to one collector |
 //! | `bgp` (if configured) | tells BIRD which addresses to announce |
 
 mod capture;

@@ -256,7 +256,8 @@ impl function::Plan for NodePlan {
         let misplaced = self.plan.check_places_of_forwards().err();
         let misplaced = misplaced.map(|error| format!("in a cluster that this file founds, {error}"));
         let lacks_accounts = self.radius.is_some() && self.log.protocol == CollectorProtocol::Netflow9Udp;
-        let is_lossy = self.log.collector.is_some() && self.log.protocol.is_udp();
+        let is_lossy = self.log.collector.is_some() && self.log.protocol.is_udp()
+            || self.log.more_collectors.iter().any(|it| it.protocol.is_udp());
         self.plan
             .dead_rules()
             .into_iter()

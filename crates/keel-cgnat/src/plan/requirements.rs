@@ -58,7 +58,8 @@ impl Requirements for NodePlan {
     }
 
     fn services(&self) -> Vec<(&'static str, &str)> {
-        self.log.collector.iter().map(|collector| ("log.collector", collector.as_str())).collect()
+        let more = self.log.more_collectors.iter().map(|it| ("log.more_collectors", it.address.as_str()));
+        self.log.collector.iter().map(|collector| ("log.collector", collector.as_str())).chain(more).collect()
     }
 
     fn check_machine(&self, node: &str) -> Vec<anyhow::Error> {
@@ -81,7 +82,8 @@ impl Requirements for NodePlan {
                     format!("`{section}.routes_file` is {file:?}; put it in a folder of the node's own")
                 })
             });
-        let tls = self.log.tls.iter().map(|files| tls_config(files).map(drop));
+        let tls = self.log.tls.iter().chain(self.log.more_collectors.iter().filter_map(|it| it.tls.as_ref()));
+        let tls = tls.map(|files| tls_config(files).map(drop));
         let secrets = self.radius.iter().flat_map(|it| &it.clients).map(|it| it.secret().map(drop));
         log.chain(routes).chain(tls).chain(secrets).filter_map(Result::err).collect()
     }

@@ -20,6 +20,15 @@ pub struct SettingsError {
     remedy: String,
 }
 
+impl SettingsError {
+    /// The same, for settings that are in another section.
+    pub(super) fn renamed(self, section: &str, other: &str) -> Self {
+        let [setting, problem, remedy] =
+            [self.setting, self.problem, self.remedy].map(|it| it.replace(section, other));
+        Self { setting, problem, remedy }
+    }
+}
+
 pub(super) fn error(setting: &str, problem: impl Into<String>, remedy: impl Into<String>) -> SettingsError {
     SettingsError { setting: setting.to_owned(), problem: problem.into(), remedy: remedy.into() }
 }

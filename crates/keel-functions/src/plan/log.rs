@@ -5,7 +5,10 @@ use std::num::NonZeroU16;
 use keel_state::MAX_RECORDS;
 
 use super::check::{self, SettingsError, error};
-use crate::{CollectorProtocol, LogSettings, Settings};
+use crate::{CollectorProtocol, EventKind, FurtherCollector, LogSettings, Settings};
+
+/// Each takes up to three threads of every node.
+const MOST_MORE_COLLECTORS: usize = 8;
 
 /// A set of the places that events go to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,11 +50,7 @@ impl LogPlan {
 
     /// `None` if there is to be no log.
     pub(super) fn new(log: &LogSettings, has_nat: bool, shards: u16) -> Result<Option<Self>, SettingsError> {
-        let has_port = |collector: &str| {
-            collector.rsplit_once(':').is_some_and(|(host, port)| {
-                !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<NonZeroU16>().is_ok()
-            })
-        };
+        check_more_collectors(log)?;
         check_protocol(log)?;
         match (&log.directory, &log.collector) {
             (None, None) if !has_nat || !log.is_enabled() => return Ok(None),
@@ -95,6 +94,46 @@ pub(super) fn check_log_flows(
         _ => return Ok(is_on),
     };
     Err(error(&format!("{section}.log_flows"), problem, remedy))
+}
+
+fn has_port(collector: &str) -> bool {
+    collector.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<NonZeroU16>().is_ok()
+    })
+}
+
+fn check_more_collectors(log: &LogSettings) -> Result<(), SettingsError> {
+    let more = &log.more_collectors;
+    if !more.is_empty() && log.collector.is_none() {
+        return Err(error(
+            "log.more_collectors",
+            "is set without `log.collector`",
+            "put the first one there",
+        ));
+    } else if more.len() > MOST_MORE_COLLECTORS {
+        let remedy = format!("list no more than {MOST_MORE_COLLECTORS}");
+        return Err(error("log.more_collectors", format!("has {}", more.len()), remedy));
+    }
+    for (index, it @ FurtherCollector { name, address, protocol, events, .. }) in more.iter().enumerate() {
+        let section = format!("log.more_collectors[{index}].");
+        let is_plain = |it: u8| it.is_ascii_lowercase() || it.is_ascii_digit() || b"-_".contains(&it);
+        let (key, problem, remedy) = if !(1..=32).contains(&name.len()) || !name.bytes().all(is_plain) {
+            ("name", format!("is {name:?}"), "use up to 32 of a to z, 0 to 9, `-` and `_`")
+        } else if more[..index].iter().any(|other| other.name == *name) {
+            ("name", format!("is {name:?}, like an earlier one's"), "choose another")
+        } else if !has_port(address) {
+            ("address", format!("is {address:?}"), "write it as \"HOST:PORT\"")
+        } else if events.is_empty() {
+            ("events", "is empty".to_owned(), "list some of \"blocks\", \"flows\" and \"accounts\"")
+        } else if events.contains(&EventKind::Accounts) && *protocol == CollectorProtocol::Netflow9Udp {
+            ("events", "has \"accounts\", which NetFlow cannot carry".to_owned(), "use IPFIX or syslog")
+        } else {
+            check_protocol(&log.with_collector(it)).map_err(|error| error.renamed("log.", &section))?;
+            continue;
+        };
+        return Err(error(&format!("{section}{key}"), problem, remedy));
+    }
+    Ok(())
 }
 
 fn check_protocol(log: &LogSettings) -> Result<(), SettingsError> {

@@ -2,6 +2,7 @@
 //! [`Plan`](crate::Plan) checks them.
 
 mod classes;
+mod collectors;
 mod fixed;
 mod forwards;
 mod gateways;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 pub use self::classes::{ClassSettings, ClassTimeouts, DEFAULT_NAME, PoolSettings};
+pub use self::collectors::{EventKind, FurtherCollector};
 pub use self::fixed::{OneToOne, PortLayout};
 pub use self::forwards::Forward;
 pub use self::gateways::{Gateway, PcpSettings};
@@ -334,6 +336,9 @@ pub struct LogSettings {
     pub tls: Option<CollectorTls>,
     /// The text of syslog's messages, in place of JSON.
     pub templates: Option<LogTemplates>,
+    /// Further collectors.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub more_collectors: Vec<FurtherCollector>,
     /// Events in the whole cluster that may wait for a disk or the collector.
     pub backlog: usize,
     /// Older files are deleted.
@@ -421,6 +426,7 @@ impl Default for LogSettings {
             protocol: CollectorProtocol::default(),
             tls: None,
             templates: None,
+            more_collectors: Vec::new(),
             backlog: 1_000_000,
             keep_days: None,
             keep_flows_hours: 24,

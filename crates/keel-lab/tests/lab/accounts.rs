@@ -24,7 +24,7 @@ const SECRET: &str = "a secret";
 const SESSION: Duration = Duration::from_millis(1200);
 
 /// The operator's host is the BNG. Its other address is that of one whose subscribers are in a realm.
-fn lab(spec: Spec) -> Result<TestLab> {
+pub fn lab(spec: Spec) -> Result<TestLab> {
     let secret = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/radius.secret");
     let client = |rest| format!("{{secret_file='{secret}', {rest}}}");
     let realm = spec.ipv6.then(|| client("address='192.0.2.2', realm=300"));
@@ -38,7 +38,7 @@ fn lab(spec: Spec) -> Result<TestLab> {
     TestLab::of(&Spec { node_settings, settings, ..spec })
 }
 
-fn path(lab: &TestLab, name: &str) -> String {
+pub fn path(lab: &TestLab, name: &str) -> String {
     lab.cluster().site().path(name).display().to_string()
 }
 
@@ -57,7 +57,7 @@ fn message(status: &str, account: &str, address: &str) -> String {
     )
 }
 
-fn report(lab: &TestLab, node: usize, status: &str, account: &str, address: &str) -> Result<()> {
+pub fn report(lab: &TestLab, node: usize, status: &str, account: &str, address: &str) -> Result<()> {
     radclient(
         lab,
         &Network::Cluster.node(node).to_string(),

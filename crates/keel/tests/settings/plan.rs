@@ -18,7 +18,7 @@ fn lasting() -> Table {
         nat.port_block = 10
         nat.port_rest_s = 7.0
         path = { mtu = 1300, clamp_mss = false, icmp_errors = false, icmp_source = "192.0.2.1" }
-        log = { directory = "blocks", collector = "192.0.2.50:4739", keep_days = 9, keep_flows_hours = 9, protocol = "syslog-tls", templates = { block = "a", flow = "b", account = "c" }, tls = { ca_file = "a", cert_file = "b", key_file = "c" } }
+        log = { directory = "blocks", collector = "192.0.2.50:4739", keep_days = 9, keep_flows_hours = 9, protocol = "syslog-tls", templates = { block = "a", flow = "b", account = "c" }, tls = { ca_file = "a", cert_file = "b", key_file = "c" }, more_collectors = [{ name = "second", address = "192.0.2.51:6514", protocol = "syslog-tls", events = ["flows"], templates = { block = "d", flow = "e", account = "f" }, tls = { ca_file = "d", cert_file = "e", key_file = "f" } }] }
     }
 }
 

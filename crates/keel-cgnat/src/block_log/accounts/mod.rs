@@ -3,11 +3,9 @@
 //! Its files lie among those of blocks, and go by numbers that no shard has. So they are scrubbed, salvaged and deleted with those.
 
 mod attribution;
-mod export;
 mod search;
 mod store;
 
 pub(crate) use self::attribution::{Attribution, Session};
-pub(super) use self::export::export;
 pub(crate) use self::search::{FindReports, Found};
 pub(crate) use self::store::{AccountLines, Keeper};

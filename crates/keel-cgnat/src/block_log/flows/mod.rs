@@ -44,7 +44,7 @@ use crate::process::{calendar_ms, spawn};
 /// The format from which flows are on the disks.
 pub(crate) const ON_DISK_SINCE: u8 = 16;
 /// Added to the node's id. Each connection numbers its records, and over UDP a collector tells them apart only by this.
-const FIRST_DOMAIN: u32 = 1 << u16::BITS;
+pub(super) const FIRST_DOMAIN: u32 = 1 << u16::BITS;
 const LOG: &str = "the log of flows";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// After an upgrade is finished, every node has its own events on two disks within this.

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,10 +17,11 @@ use keel_functions::OpenedFlow;
 use keel_node::function::FunctionStatus;
 use nix::sys::statvfs::statvfs;
 
-use super::record::{Stored, USUAL_LEN, encode};
+use super::record::{Page, Stored, USUAL_LEN, encode};
 use super::segment::{Cursor, HEADER_LEN, Header, Name, Segment, Standing};
 use crate::block_log::directory::FLOWS;
 use crate::block_log::hung::{Hung, Progress};
+use crate::block_log::time::HOUR_MS;
 use crate::block_log::{Contacts, Files, expiry};
 use crate::process::calendar_ms;
 
@@ -207,6 +209,24 @@ impl FlowStore {
         Ok(bytes)
     }
 
+    /// The hour in which each segment of these `hours` began, its lot and its length, oldest first.
+    pub(in crate::block_log) fn lengths(&self, hours: RangeInclusive<u64>) -> Vec<(u64, u64, u64)> {
+        let state = self.state();
+        let of_hours = state.segments.range(names_in(hours));
+        of_hours.map(|(name, it)| (name.began_ms / HOUR_MS, name.lot, it.len)).collect()
+    }
+
+    /// From such a segment. It is empty if that has been deleted.
+    pub(in crate::block_log) fn page(&self, hour: u64, lot: u64, offset: u64) -> Result<Page> {
+        let name = self
+            .state()
+            .segments
+            .range(names_in(hour..=hour))
+            .map(|(&name, _)| name)
+            .find(|it| it.lot == lot);
+        Ok(Page::of(name.map(|name| self.read((name, offset))).transpose()?.unwrap_or_default()))
+    }
+
     /// Its twin then finds that it is the only one.
     fn forget_if_gone(&self, name: Name, error: &io::Error) {
         if error.kind() == ErrorKind::NotFound {
@@ -370,6 +390,11 @@ impl FlowStore {
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.state.lock().expect("nothing panics under this lock")
     }
+}
+
+fn names_in(hours: RangeInclusive<u64>) -> Range<Name> {
+    let first_of = |hour| Name { began_ms: hour * HOUR_MS, lot: 0 };
+    first_of(*hours.start())..first_of(hours.end() + 1)
 }
 
 /// How many times the [`RESERVE`] is free on the disk of this folder, which need not exist yet.
