@@ -20,7 +20,7 @@ const EXIT_STATUSES: &str = "Exit status: 0 on success, 1 on an error, and 2 for
 /// The id of a `--json` that [`with_json`] has added.
 const TRANSCRIPT: &str = "transcript";
 /// The commands that run until they are stopped, and so have no result to print.
-const ENDLESS: [&str; 5] = ["node", "etcd", "guard-etcd", "steer", "top"];
+const ENDLESS: [&str; 6] = ["api", "node", "etcd", "guard-etcd", "steer", "top"];
 
 #[derive(Args)]
 struct Arguments<C: Subcommand> {

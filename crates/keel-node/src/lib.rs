@@ -17,6 +17,7 @@
 #![cfg_attr(not(test), deny(clippy::print_stdout, clippy::print_stderr))]
 
 pub mod admin;
+pub mod caller;
 pub mod cli;
 pub mod commands;
 pub mod config;

@@ -20,11 +20,24 @@ static TRANSCRIPT: Mutex<Option<Transcript>> = Mutex::new(None);
 
 /// What such a command has said so far.
 #[derive(Default, Serialize)]
-struct Transcript {
+pub(crate) struct Transcript {
     messages: Vec<String>,
     warnings: Vec<String>,
     #[serde(flatten)]
     facts: Map<String, Value>,
+}
+
+impl Transcript {
+    pub(crate) fn into_keys(self) -> Map<String, Value> {
+        let Self { messages, warnings, mut facts } = self;
+        facts.extend([("messages".to_owned(), json!(messages)), ("warnings".to_owned(), json!(warnings))]);
+        facts
+    }
+}
+
+/// Changes that of this thread's [caller](crate::caller), or else of the process. `None` if neither keeps one.
+fn with_transcript<T>(change: impl Fn(&mut Transcript) -> T) -> Option<T> {
+    crate::caller::with(|it| change(&mut it.transcript)).or_else(|| transcript().as_mut().map(&change))
 }
 
 fn transcript() -> MutexGuard<'static, Option<Transcript>> {
@@ -45,20 +58,35 @@ pub(crate) fn end_transcript(error: Option<String>) {
 
 /// Adds a key to that document, so that no script has to find the value in a sentence.
 pub fn fact(key: &str, value: impl Serialize) {
-    if let Some(kept) = &mut *transcript() {
-        kept.facts.insert(key.to_owned(), json!(value));
-    }
+    with_transcript(|kept| kept.facts.insert(key.to_owned(), json!(value)));
+}
+
+/// What was last given to [`fact`] for that key.
+pub(crate) fn known_fact(key: &str) -> Option<Value> {
+    with_transcript(|kept| kept.facts.get(key).cloned())?
 }
 
 /// Whether a person sees what the command says, and could answer a question.
 pub fn can_ask() -> bool {
-    io::stdin().is_terminal() && transcript().is_none()
+    io::stdin().is_terminal() && with_transcript(|_| ()).is_none()
 }
 
 /// For an argument that is wrong only beside another, so that the parser could not refuse it. The exit status is the parser's.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct WrongArgument(pub String);
+
+/// For a request that the cluster has understood, and that would fail again as it is. The exit status is that of any error.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(pub String);
+
+impl Refused {
+    /// With the words of an `error` and its causes.
+    pub fn because(error: anyhow::Error) -> anyhow::Error {
+        Self(format!("{error:#}")).into()
+    }
+}
 
 /// Like `println!`, but the command goes on if the line cannot be written.
 #[macro_export]
@@ -71,8 +99,8 @@ pub use say;
 
 /// What [`say!`] calls.
 pub fn write_line(line: impl Display) {
-    if let Some(kept) = &mut *transcript() {
-        return kept.messages.push(line.to_string());
+    if with_transcript(|kept| kept.messages.push(line.to_string())).is_some() {
+        return;
     }
     if let Err(error) = writeln!(io::stdout(), "{line}")
         && error.kind() != io::ErrorKind::BrokenPipe
@@ -91,7 +119,7 @@ pub fn with_status(written: io::Result<()>, status: u8) -> io::Result<ExitCode> 
 
 /// Writes a warning or an error to standard error. If that fails, there is nowhere left to say so.
 pub fn complain(line: impl Display) {
-    transcript().iter_mut().for_each(|kept| kept.warnings.push(line.to_string()));
+    with_transcript(|kept| kept.warnings.push(line.to_string()));
     let _ = writeln!(io::stderr(), "keel: {line}");
 }
 

@@ -18,6 +18,9 @@ pub(crate) fn host_name() -> String {
 
 /// Who runs this command, as `alice@noc1`, or under sudo `alice as root@noc1`. Nothing proves it.
 pub(crate) fn user_name() -> String {
+    if let Some(user) = crate::caller::with(|it| it.user.clone()) {
+        return user;
+    }
     let uid = Uid::current();
     let user = User::from_uid(uid).ok().flatten().map_or(format!("uid {uid}"), |user| user.name);
     let caller = std::env::var("SUDO_USER").map_or(String::new(), |caller| format!("{caller} as "));

@@ -48,6 +48,13 @@ enum Command {
     Steer(keel_cgnat::steering::Steer),
     /// Show, and then make, a change of the whole cluster's rules, timeouts, quotas or pool.
     Apply(keel_node::commands::Apply),
+    /// Add or remove one port forward, member of a class or excluded address, whoever else is changing the policy.
+    #[command(subcommand)]
+    Edit(commands::Edit),
+    /// Serve the HTTP API.
+    Api(commands::Api),
+    /// Make a token for the HTTP API.
+    ApiToken(commands::ApiToken),
 }
 
 impl Command {
@@ -68,6 +75,9 @@ impl Command {
             Self::Capture(command) => command.run(&config()?),
             Self::Explain(command) => command.run(&config()?),
             Self::Steer(agent) => agent.run(),
+            Self::Edit(command) => command.run(&config()?),
+            Self::Api(command) => command.run(config()?, file),
+            Self::ApiToken(command) => command.run(file),
             Self::Apply(command) => commands::apply(&command, &config()?),
         })
     }

@@ -75,6 +75,14 @@ impl Choice {
         move |shard| only.is_none_or(|only| only == shard)
     }
 
+    /// The same, by the cluster's plan if that is to be had. It only saves asking every shard.
+    async fn locate(self, config: &Config) -> Result<(Client, impl Fn(ShardId) -> bool + use<>)> {
+        let client = Client::find(config).await?;
+        let plan = client.plan(config).await.ok().inspect(|plan| self.suggest_external(plan));
+        let shards = plan.map(|plan| self.shards(&plan));
+        Ok((client, move |shard| shards.is_none_or(|wanted| wanted(shard))))
+    }
+
     /// For an operator who has an address from a complaint, and would take an empty list to mean that it is unused.
     fn suggest_external(self, plan: &Plan) {
         let Some(any @ IpAddr::V4(address)) = self.subscriber.map(|prefix| prefix.addr()) else { return };
@@ -137,12 +145,16 @@ impl Flows {
             return block_on(choice.kill(config, consent));
         }
         block_on(async {
-            let client = Client::find(config).await?;
-            // The plan only saves asking every shard.
-            let plan = client.plan(config).await.ok().inspect(|plan| choice.suggest_external(plan));
-            let shards = plan.map(|plan| choice.shards(&plan));
-            let shards = |shard| shards.is_none_or(|wanted| wanted(shard));
+            let (client, shards) = choice.locate(config).await?;
             listing.write(&client, shards, &choice.filter(resting), &Columns::new(&config.plan)).await
+        })
+    }
+
+    pub(super) fn document(&self, config: &Config) -> Result<serde_json::Value> {
+        let Self { choice, resting, listing, .. } = *self;
+        block_on(async {
+            let (client, shards) = choice.locate(config).await?;
+            listing.document(&client, shards, &choice.filter(resting), &Columns::new(&config.plan)).await
         })
     }
 }

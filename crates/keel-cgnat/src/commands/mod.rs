@@ -1,6 +1,8 @@
 //! The NAT's own commands.
 
+mod api;
 mod capture;
+mod edit;
 mod explain;
 mod flows;
 mod init;
@@ -10,7 +12,9 @@ mod subscriber;
 mod usage;
 mod who;
 
+pub use self::api::{Api, ApiToken};
 pub use self::capture::Capture;
+pub use self::edit::Edit;
 pub use self::explain::Explain;
 pub use self::flows::Flows;
 pub use self::init::{Certify, Init, NewNode};

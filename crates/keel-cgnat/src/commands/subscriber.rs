@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use crate::admin::{Client, Filter, FoundFlow, Request, Response};
 use crate::block_log::{Attribution, Session};
 use crate::config::{Config, parse_subscribers};
-use crate::output::printable;
+use crate::output::{Refused, printable};
 use crate::process::{block_on, calendar_ms};
 
 /// More are only counted, except in JSON.
@@ -51,6 +51,10 @@ impl Subscriber {
         let text = if self.json { format!("{:#}", page.json()) } else { page.lines().join("\n") };
         Ok(writeln!(io::stdout(), "{text}")?)
     }
+
+    pub(super) fn document(&self, config: &Config) -> Result<Value> {
+        Ok(block_on(Page::gather(config, self.address))?.json())
+    }
 }
 
 /// The shard of the one subscriber that an operator means.
@@ -77,7 +81,7 @@ impl Page {
     async fn gather(config: &Config, named: IpNet) -> Result<Self> {
         let client = Client::find(config).await?;
         let (plan, summary) = (client.plan(config).await?, client.summary().await);
-        let (shard, address) = (shard_of(&plan, named)?, named.addr());
+        let (shard, address) = (shard_of(&plan, named).map_err(Refused::because)?, named.addr());
         let no_owner =
             || format!("its shard, {shard}, has no owner that serves and answers; see `keel status`");
         let node = client.owner(&summary, shard).with_context(no_owner)?.name.clone();

@@ -48,15 +48,25 @@ pub struct Subscribers {
 }
 
 impl Subscribers {
-    /// Runs the command.
-    pub fn run(&self, config: &Config) -> Result<()> {
+    pub(super) fn document(&self, config: &Config) -> Result<Value> {
+        self.weigh(config).map(|(.., document)| document)
+    }
+
+    /// The heaviest, how many shards are missing, and both as JSON.
+    fn weigh(&self, config: &Config) -> Result<(Vec<Weight>, usize, Value)> {
         let (weights, missing) =
             block_on(async { Ok(Client::find(config).await?.heaviest(self.by, self.limit).await) })?;
         let weights = self.by.heaviest(weights, self.limit);
+        let document = json!({ "subscribers": weights, "shards_missing": missing });
+        Ok((weights, missing, document))
+    }
+
+    /// Runs the command.
+    pub fn run(&self, config: &Config) -> Result<()> {
+        let (weights, missing, document) = self.weigh(config)?;
         let rows = weights.iter().map(|Weight { subscriber, flows, blocks, bytes }| {
             [subscriber.to_string(), flows.to_string(), blocks.to_string(), bytes.to_string()]
         });
-        let document = json!({ "subscribers": weights, "shards_missing": missing });
         let printed =
             self.usage.print(&document, ["SUBSCRIBER", "FLOWS", "BLOCKS", "BYTES"], rows, 1, Vec::new());
         ensure!(

@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use super::client::ask;
 use super::gather::ROUND;
 use super::{Client, Request, Response};
+use crate::caller;
 use crate::output::complain;
 use crate::process::user_name;
 
@@ -52,7 +53,8 @@ impl Invocation {
             word if word.is_empty() || word.contains([' ', '"']) => format!("{word:?}"),
             word => word.into_owned(),
         };
-        let command = Vec::from_iter(std::env::args_os().skip(1).map(quoted)).join(" ");
+        let command = caller::with(|it| it.command.clone())
+            .unwrap_or_else(|| Vec::from_iter(std::env::args_os().skip(1).map(quoted)).join(" "));
         Self { id: rand::random(), user: user_name(), command }.shortened()
     }
 
@@ -68,7 +70,8 @@ impl Client {
     /// store it, that is only warned of: the command may be what mends the cluster.
     pub async fn record_command(&self) {
         static IS_RECORDED: AtomicBool = AtomicBool::new(false);
-        if !IS_RECORDED.swap(true, Ordering::Relaxed) {
+        let is_recorded = caller::with(|it| std::mem::replace(&mut it.is_recorded, true));
+        if !is_recorded.unwrap_or_else(|| IS_RECORDED.swap(true, Ordering::Relaxed)) {
             self.record(Invocation::of_this_process()).await;
         }
     }

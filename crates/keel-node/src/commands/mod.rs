@@ -23,7 +23,7 @@ mod versions;
 
 use std::io;
 
-pub use self::apply::Apply;
+pub use self::apply::{Apply, Change};
 pub(crate) use self::apply::{finish_rejudge, trial};
 pub use self::audit_log::AuditLog;
 pub use self::check_config::CheckConfig;

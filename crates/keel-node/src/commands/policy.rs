@@ -52,6 +52,11 @@ pub enum Policy {
 }
 
 impl Policy {
+    /// What `keel policy show --json` prints.
+    pub fn document(config: &Config) -> Result<serde_json::Value> {
+        document(&*block_on(in_force(config))?)
+    }
+
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         match *self {
@@ -72,15 +77,16 @@ async fn show(config: &Config, version: Option<u64>, json: bool) -> Result<()> {
         }
         plan = old;
     }
-    let function::Policy { version, origin, cluster, .. } = plan.policy();
     let text = match json {
-        true => format!(
-            "{:#}\n",
-            json!({ "version": version, "origin": origin, "cluster": cluster, "settings": plan.sections()? })
-        ),
+        true => format!("{:#}\n", document(&*plan)?),
         false => as_file(config, &*plan)?,
     };
     Ok(io::stdout().write_all(text.as_bytes())?)
+}
+
+fn document(plan: &dyn Plan) -> Result<serde_json::Value> {
+    let function::Policy { version, origin, cluster, .. } = plan.policy();
+    Ok(json!({ "version": version, "origin": origin, "cluster": cluster, "settings": plan.sections()? }))
 }
 
 /// By the nodes' word, so it needs no etcd.

@@ -6,16 +6,20 @@ use std::ops::ControlFlow;
 
 use anyhow::{Result, ensure};
 use keel_state::ShardId;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::consent::Consent;
 use crate::admin::{Client, FoundRecord};
 use crate::function::{Plan, Selection};
-use crate::output::{fact, say};
+use crate::output::{WrongArgument, fact, say};
 
 /// Why a shard may be missing.
 const NO_WORD: &str =
     "did not answer, have no word from their backups, were resizing them, or lack the newest rules";
+
+/// Flows in a [document](Listing::document), which is held in memory.
+const USUAL_IN_DOCUMENT: usize = 1000;
+const MOST_IN_DOCUMENT: usize = 20_000;
 
 /// How a function's flows are shown.
 pub trait Layout {
@@ -56,6 +60,29 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// What [`Self::write`] prints as JSON, for a caller that needs it whole. It says whether there are `more` than the limit.
+    pub async fn document(
+        self,
+        client: &Client,
+        shards: impl Fn(ShardId) -> bool,
+        selection: &Selection,
+        layout: &impl Layout,
+    ) -> Result<Value> {
+        let (limit, mut flows, mut more) = (self.limit.unwrap_or(USUAL_IN_DOCUMENT), Vec::new(), false);
+        ensure!(
+            limit <= MOST_IN_DOCUMENT,
+            WrongArgument(format!("the limit may be at most {MOST_IN_DOCUMENT}"))
+        );
+        let visit = |found: FoundRecord<'_>| {
+            more = flows.len() == limit;
+            flows.extend((!more).then(|| object_for(layout, found)));
+            if more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let missing = client.flows(shards, selection, visit).await;
+        let flows = flows.into_iter().collect::<io::Result<Vec<_>>>()?;
+        Ok(json!({ "flows": flows, "more": more, "shards_missing": missing }))
+    }
+
     /// Prints the flows. It fails if some of `shards` could not be listed in full.
     pub async fn write(
         self,
@@ -72,9 +99,8 @@ impl Listing {
                 return ControlFlow::Break(());
             }
             written = match json {
-                true => {
-                    layout.json(found).and_then(|object| write_json(&mut out, object, found, listed == 0))
-                }
+                true => object_for(layout, found)
+                    .and_then(|object| write!(out, "{}\n  {object}", if listed == 0 { "" } else { "," })),
                 false => layout.write_row(&mut out, found),
             };
             listed += 1;
@@ -95,16 +121,12 @@ impl Listing {
     }
 }
 
-fn write_json(
-    out: &mut impl Write,
-    mut object: Value,
-    found: FoundRecord<'_>,
-    first: bool,
-) -> io::Result<()> {
+fn object_for(layout: &impl Layout, found: FoundRecord<'_>) -> io::Result<Value> {
+    let mut object = layout.json(found)?;
     object["expires_in_s"] = found.expires_in.as_secs_f64().into();
     object["shard"] = found.shard.0.into();
     object["node"] = found.node.into();
-    write!(out, "{}\n  {object}", if first { "" } else { "," })
+    Ok(object)
 }
 
 /// Says how many flows would be ended, and returns whether there may be any.

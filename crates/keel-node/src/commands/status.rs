@@ -53,6 +53,11 @@ impl Status {
         Ok(output::with_status(written, if fails { OUTAGE } else { 0 })?)
     }
 
+    /// What it prints with `--json`.
+    pub fn document(config: &Config, path: &Path) -> Result<serde_json::Value> {
+        Ok(serde_json::to_value(block_on(ask(config, path))?)?)
+    }
+
     fn print(&self, out: &mut impl Write, status: ClusterStatus) -> io::Result<()> {
         let headline = if status.awaits_first_router() { "NOT YET IN SERVICE" } else { "OUTAGE" };
         let ClusterStatus { stalls, summary } = status;

@@ -66,7 +66,11 @@ pub(super) fn as_config(config: &Config, plan: &dyn Plan) -> Result<Config> {
 
 /// The file of `config`, in which each section that the policy has a say in is as `in_force` has it.
 pub fn as_file(config: &Config, in_force: &dyn Plan) -> Result<String> {
-    let sections = in_force.sections()?;
+    with_sections(config, in_force, in_force.sections()?)
+}
+
+/// The same, with these in place of its own.
+pub(super) fn with_sections(config: &Config, in_force: &dyn Plan, sections: Table) -> Result<String> {
     let mut rest: Table = config.source.text.parse()?;
     rest.retain(|name, _| name != "based_on_version" && !sections.contains_key(name));
     if let Some((cluster, copies)) =

@@ -42,7 +42,7 @@ impl Inquiry<'_> {
         // This cluster's own may be too new for any file to tell of it.
         blocks.extend(current);
         if blocks.is_empty() {
-            ensure!(!is_unused_port, NO_SUCH_PORT);
+            ensure!(!is_unused_port, crate::output::Refused(NO_SUCH_PORT.to_owned()));
             bail!(why_unknown(subject, silent.is_empty()));
         }
         let blocks = Vec::from_iter(blocks);

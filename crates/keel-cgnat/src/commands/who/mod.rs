@@ -95,7 +95,13 @@ impl Who {
         Ok(Source::Archive(Arc::new(Archive::open(&self.archive)?), plan))
     }
 
-    fn answer(&self, subject: Subject, config: &Path) -> Result<(String, u8)> {
+    /// For one question to the cluster.
+    pub(super) fn document(&self, config: &Config) -> Result<Value> {
+        let question = self.question(self.external.or(self.subscriber).expect("the parser asks for one"))?;
+        Ok(block_on(async { Source::cluster(config).await?.search(question).await })?.json())
+    }
+
+    fn question(&self, subject: Subject) -> Result<Question> {
         let mut question = match &self.at {
             Some(at) => {
                 Question::new(subject, at, self.until.as_deref(), &self.clock).map_err(WrongArgument)?
@@ -103,6 +109,11 @@ impl Who {
             None => Question::now(subject, &self.clock),
         };
         question.shards = self.shards;
+        Ok(question)
+    }
+
+    fn answer(&self, subject: Subject, config: &Path) -> Result<(String, u8)> {
+        let question = self.question(subject)?;
         let finding = block_on(async { self.source(config).await?.search(question).await })?;
         let text = if self.json { format!("{:#}", finding.json()) } else { finding.lines().join("\n") };
         Ok((text, finding.verdict().1))

@@ -2,6 +2,7 @@
 
 mod base;
 mod capacity;
+mod edit;
 pub(super) mod rollback;
 mod store;
 pub(crate) mod trial;
@@ -27,6 +28,8 @@ const LONGEST_COMMENT: usize = 500;
 const RECALL_PATIENCE: Duration = Duration::from_secs(2);
 /// More than can have been stored without any node that answers having heard of them. Each such run of the command fails.
 const VERSIONS_SKIPPED: u64 = 10_000;
+const UNCHANGED: &str = "nothing was changed";
+const NOT_FINISHED: &str = "the change is not finished";
 const RESTORE_FIRST: &str = "etcd has lost some of what the nodes know; run `keel restore-map` first";
 
 /// The arguments of `keel apply`.
@@ -41,7 +44,7 @@ pub struct Apply {
     force: bool,
 }
 
-/// What `keel apply` and `keel policy rollback` have in common.
+/// What `keel apply`, `keel edit` and `keel policy rollback` have in common.
 #[derive(clap::Args)]
 pub struct Change {
     #[command(flatten)]
@@ -59,9 +62,15 @@ pub struct Change {
 
 /// Where the wanted settings come from.
 #[derive(Clone, Copy, PartialEq)]
-enum Wish {
-    File { force: bool },
-    Rollback { to: u64 },
+enum Wish<'a> {
+    File {
+        force: bool,
+    },
+    Rollback {
+        to: u64,
+    },
+    /// With what the history calls it.
+    Edit(&'a str),
 }
 
 impl Apply {
@@ -103,14 +112,14 @@ impl Apply {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), config.load_another)?;
-        wanted.plan.check_new().context("nothing was changed")?;
+        wanted.plan.check_new().context(UNCHANGED)?;
         self.change.make(config, wanted, Wish::File { force: self.force })
     }
 }
 
 impl Change {
     /// Gives the cluster the policy of `wanted`.
-    fn make(&self, config: &Config, mut wanted: Config, wish: Wish) -> Result<()> {
+    fn make(&self, config: &Config, mut wanted: Config, wish: Wish<'_>) -> Result<()> {
         block_on(async {
             let (client, etcd) = (Client::find(config).await?, config.etcd().await?);
             let stored = etcd.read().await.with_context(|| config.etcd_unreachable())?;
@@ -136,18 +145,18 @@ impl Change {
             let (running, must_replace, owed, base) = start?;
             ensure!(matches!(wish, Wish::File { .. }) || wanted.source.based_on == Some(base), OVERTAKEN);
             let (with_rest, nodes_rest) = match wish {
-                Wish::File { .. } => base::with_nodes_rest(&client, &*running).await?,
+                Wish::File { .. } | Wish::Edit(_) => base::with_nodes_rest(&client, &*running).await?,
                 Wish::Rollback { .. } => (None, None),
             };
             let in_force = with_rest.as_ref().unwrap_or(&running);
-            let mut steps = in_force.steps_to(&*wanted.plan).context("nothing was changed")?;
+            let mut steps = in_force.steps_to(&*wanted.plan).context(UNCHANGED)?;
             let last = steps.last().expect("there is always one");
             let new_copies = last.copies().filter(|&copies| Some(copies) > running.policy().copies());
             let of_file = std::mem::replace(&mut wanted.plan, running.with_policy(last)?);
             wanted.check_fixed_settings(spec)?;
-            policy::check_format(&*wanted.plan, &stored).context("nothing was changed")?;
-            wanted.check_pool(&stored.registrations).context("nothing was changed")?;
-            wanted.check_routes_of(&stored.registrations, &*running).context("nothing was changed")?;
+            policy::check_format(&*wanted.plan, &stored).context(UNCHANGED)?;
+            wanted.check_pool(&stored.registrations).context(UNCHANGED)?;
+            wanted.check_routes_of(&stored.registrations, &*running).context(UNCHANGED)?;
 
             let changes = policy::changes(running.policy(), last);
             let on_trial = running.policy().trial();
@@ -177,8 +186,7 @@ impl Change {
                 }
             }
             if !changes.is_empty() {
-                capacity::check(&client.statuses().await, &stored, &*running, &wanted)
-                    .context("nothing was changed")?;
+                capacity::check(&client.statuses().await, &stored, &*running, &wanted).context(UNCHANGED)?;
             }
             let trial = match self.confirm_within.filter(|_| must_store) {
                 Some(_) if must_replace => {
@@ -228,10 +236,10 @@ impl Change {
             }
             if !self.rejudge {
                 let keeps_flows = match wish {
-                    Wish::File { .. } => running.check_keeps_flows(&*wanted.plan),
+                    Wish::File { .. } | Wish::Edit(_) => running.check_keeps_flows(&*wanted.plan),
                     Wish::Rollback { .. } => running.check_return_keeps_flows(&*wanted.plan),
                 };
-                keeps_flows.context("nothing was changed")?;
+                keeps_flows.context(UNCHANGED)?;
             }
             self.consent.ask()?;
             client.record_command().await;
@@ -264,7 +272,7 @@ impl Change {
                 };
                 is_in_force.await.with_context(|| match step.version == version {
                     true if rejudge => "no flow was ended yet",
-                    true => "the change is not finished",
+                    true => NOT_FINISHED,
                     false => "the nodes are still to learn the new addresses, so the rest was not changed",
                 })?;
                 // The next step may need the room.
@@ -295,7 +303,7 @@ impl Change {
                 etcd.note_rejudged(version).await.with_context(|| config.etcd_unreachable())?;
             }
             if adds_work {
-                capacity::wait_until_done(&client, new_copies).await.context("the change is not finished")?;
+                capacity::wait_until_done(&client, new_copies).await.context(NOT_FINISHED)?;
                 say!("The change is finished.");
             }
             Ok(())
@@ -315,10 +323,11 @@ impl Change {
     }
 }
 
-impl Wish {
+impl Wish<'_> {
     /// What the history says of it.
     fn action(self, wanted: &Config) -> String {
         match (self, &wanted.source.file) {
+            (Self::Edit(action), _) => action.to_owned(),
             (Self::Rollback { to }, _) => rollback::action(to),
             (Self::File { .. }, Some(file)) => format!("apply {}", file.path.display()),
             (Self::File { .. }, None) => "apply".to_owned(),
