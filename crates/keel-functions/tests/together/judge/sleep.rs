@@ -61,7 +61,9 @@ impl Judge {
             let Some(sleep) = flow.sleep else { continue };
             let (is_listed, fault) = (unexplained.remove(&(flow.ends, flow.external)), self.fault.unwrap());
             let is_sure = sleep.is_sure && fault.has_same_timeouts && !self.may_end_early(flow);
-            let left_s = fault.ended_at + self.timeout(flow) - self.now;
+            // Of a closed flow, only a former connection sleeps, and that was open.
+            let state = if flow.state == State::Closed { State::Open } else { flow.state };
+            let left_s = fault.ended_at + self.timeout(&Flow { state, ..flow.clone() }) - self.now;
             assert!(is_listed || !is_sure || left_s < 0.0, "a flow does not sleep for a timeout: {flow:?}");
             let is_late = left_s < -LATE_S && (sleep.is_listed || is_sure) && fault.has_same_timeouts;
             assert!(!is_listed || !is_late, "a flow sleeps for too long: {flow:?}");
