@@ -134,3 +134,14 @@ fn a_node_that_does_not_answer_is_named_unless_it_was_drained_or_stopped() {
         );
     }
 }
+
+#[test]
+fn checksums_that_a_router_leaves_unfinished_are_warned_of() {
+    let is_warned = |damaged, opened| {
+        let counters = [("drop_malformed_tcp_checksum", damaged), ("flows_opened", opened)];
+        let counters = counters.map(|(name, count)| (name.to_owned(), count)).into();
+        let answers = [NodeStatus { counters, ..answer(NodeView::among(0, 3)) }];
+        Summary::new(0, &answers[0].view.members, &answers).warnings.iter().any(|it| it.contains("tx off"))
+    };
+    assert_eq!([is_warned(6, 2), is_warned(1, 0), is_warned(5000, 1_000_000)], [true, false, false]);
+}

@@ -10,6 +10,9 @@ use super::Answers;
 use crate::admin::{Absence, Detail, NodeStatus, NodeView};
 use crate::config::shard_limit::MOST_COPIES_ON_NODE;
 
+/// So many damaged ones show nothing.
+const STRAY_PACKETS: u64 = 3;
+
 impl Answers<'_> {
     pub(super) fn warnings(&self, detail: Detail) -> Vec<String> {
         let mut warnings = Vec::new();
@@ -134,6 +137,13 @@ impl Answers<'_> {
         let of_nodes = [self.own_words(detail), slow, self.kernel_drops(detail)];
         of_nodes.into_iter().flatten().for_each(|warning| warn(true, warning));
         self.path_warnings(detail).into_iter().for_each(|warning| warn(true, warning));
+        let count = |name| self.answers.iter().filter_map(|it| it.counters.get(name)).sum::<u64>();
+        warn(
+            count("drop_malformed_tcp_checksum") > count("flows_opened").max(STRAY_PACKETS),
+            "more TCP packets have had a bad checksum than flows have opened, as when a router on veth leaves checksums unfinished; run \
+             `ethtool -K INTERFACE tx off` there"
+                .to_owned(),
+        );
         for (family, is_ipv4) in [("IPv4", true), ("IPv6", false)] {
             let unrouted = nodes(&|answer| {
                 answer.view.serving && answer.view.routers_down.iter().any(|it| it.is_ipv4() == is_ipv4)
