@@ -20,7 +20,7 @@ const EXIT_STATUSES: &str = "Exit status: 0 on success, 1 on an error, and 2 for
 /// The id of a `--json` that [`with_json`] has added.
 const TRANSCRIPT: &str = "transcript";
 /// The commands that run until they are stopped, and so have no result to print.
-const ENDLESS: [&str; 6] = ["api", "node", "etcd", "guard-etcd", "steer", "top"];
+const ENDLESS: [&str; 7] = ["api", "snmp", "node", "etcd", "guard-etcd", "steer", "top"];
 
 #[derive(Args)]
 struct Arguments<C: Subcommand> {
@@ -49,6 +49,8 @@ enum Command<C: Subcommand> {
     Etcd(etcd_guard::RunEtcd),
     /// Start a member of an etcd of your own as soon as its disk, which may be old, can do no harm. It needs no configuration or key.
     GuardEtcd(etcd_guard::GuardEtcd),
+    /// Give snmpd the cluster's figures and traps, by AgentX.
+    Snmp(commands::Snmp),
     /// Write the manual pages and the shells' completions, for a package.
     #[command(hide = true)]
     Manual(commands::Manual),
@@ -111,6 +113,7 @@ pub fn main<S: Sections, C: Subcommand>(
         Command::CheckConfig(command) => done(command.run::<S>(&config)),
         Command::Etcd(command) => done(command.run(&config)),
         Command::GuardEtcd(guard) => done(guard.run()),
+        Command::Snmp(command) => done(command.run(|| Config::load::<S>(&config))),
         Command::Manual(command) => done(command.run(program)),
     };
     output::end_transcript(result.as_ref().err().map(|error| without_secrets(&format!("{error:#}"))));

@@ -43,7 +43,7 @@ fn every_command_that_ends_takes_json() {
         }
     }
     without.sort();
-    assert_eq!(without, ["api", "etcd", "guard-etcd", "node", "steer", "top"]);
+    assert_eq!(without, ["api", "etcd", "guard-etcd", "node", "snmp", "steer", "top"]);
 }
 
 #[test]
