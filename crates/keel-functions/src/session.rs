@@ -20,7 +20,9 @@ const SECOND_MS: i64 = 1000;
 /// A report that is no later than this is taken to be about the present.
 const PROMPT_MS: i64 = 2 * SECOND_MS;
 /// After its last report. That of a session which has not stopped also stays for as long as its subscriber has flows.
-const LIFETIME: Duration = ShardTime::MAX_SPAN;
+const LIFETIME: Duration = Duration::from_hours(7 * 24);
+// The timers must be able to compare its deadline with that of a flow which has been made overdue.
+const _: () = assert!(LIFETIME.as_secs() + 3600 < ShardTime::MAX_SPAN.as_secs());
 const LIFETIME_IF_STOPPED: Duration = Duration::from_hours(24);
 /// In place of an account's digest.
 const NOBODY: u32 = 0;

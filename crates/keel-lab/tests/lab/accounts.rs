@@ -197,7 +197,9 @@ fn a_new_customer_inherits_nothing_on_each_other_wire_through_a_kill() -> Result
 
 #[test]
 fn each_family_and_realm_has_its_account_and_only_a_client_is_answered() -> Result<()> {
-    let settings = ["wire.inside.realms=true", "subscribers.realms=[{id=300, prefixes=['100.64.0.0/24']}]"];
+    let prefixes = "ipv6.prefixes=[{prefix='2001:db8:100::/40', subscriber_length=56}, {prefix='2001:db8:200::/40', subscriber_length=64}]";
+    let settings =
+        [prefixes, "wire.inside.realms=true", "subscribers.realms=[{id=300, prefixes=['100.64.0.0/24']}]"];
     let lab = lab(Spec { ipv6: true, ..spec(3, &settings)? })?;
     let (node, interface) = (Network::Cluster.node(0).to_string(), Network::Cluster.name());
     lab.cluster()
@@ -238,7 +240,9 @@ fn each_family_and_realm_has_its_account_and_only_a_client_is_answered() -> Resu
     while home.recv(&mut [0; 16]).is_ok() {}
     report(&lab, 2, "Stop", "dave", both)?;
     assert!(!is_answered()?);
-    expect_blocked(&of_ipv4.server, of_ipv4.external, &of_ipv4.client)
+    expect_blocked(&of_ipv4.server, of_ipv4.external, &of_ipv4.client)?;
+    report(&lab, 1, "Start", "erin", "Delegated-IPv6-Prefix=2001:db8:200::/48")?;
+    lab.expect_warning("2001:db8:200::/48, whose flows are ended for only its first 256")
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use keel_functions::SubscriberName;
 use keel_node::function::{FunctionStatus, LabelledGauge};
 use keel_state::{Entry, Member, ShardId};
 use strum::{IntoStaticStr, VariantArray};
@@ -55,6 +56,14 @@ impl Board {
             "RADIUS messages from {sender} have a bad authenticator; check its secret in `radius.clients`"
         );
         self.state().troubles.insert(Outcome::BadAuthenticator, (Instant::now(), words));
+    }
+
+    pub(super) fn note_wide_prefix(&self, prefix: SubscriberName, most: usize) {
+        let words = format!(
+            "RADIUS reports {prefix}, whose flows are ended for only its first {most} subscribers; shorten the `subscriber_length` \
+             in `ipv6.prefixes`"
+        );
+        self.state().troubles.insert(Outcome::Stored, (Instant::now(), words));
     }
 
     /// Of a batch.

@@ -27,7 +27,7 @@ const GATHER: Duration = Duration::from_millis(10);
 const PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A prefix of more subscribers than this ends the flows of only so many.
-const MOST_SUBSCRIBERS: usize = 256;
+pub(super) const MOST_SUBSCRIBERS: usize = 256;
 
 /// A message that waits for its answer.
 pub(super) struct Pending {
@@ -146,6 +146,13 @@ impl<H: FlowHost> Teller<'_, H> {
         };
         self.host.contacts().await.is_none_or(is_in)
     }
+}
+
+/// Whether [`subscribers`] leaves some out.
+pub(super) fn is_too_wide(plan: &Plan, reported: SubscriberName) -> bool {
+    let network = reported.network();
+    u32::from(plan.prefix_around(network.addr()).prefix_len().saturating_sub(network.prefix_len()))
+        > MOST_SUBSCRIBERS.ilog2()
 }
 
 /// The subscribers that lie wholly in a report's address or prefix, each with its shard.

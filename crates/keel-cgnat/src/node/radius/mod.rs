@@ -125,6 +125,10 @@ impl<H: FlowHost> Server<H> {
         // Customers whose packets do not come through here are none of the log's business.
         let plan = self.host.plan();
         reports.retain(|it: &Report| it.subscriber.is_none_or(|it| !lane::subscribers(&plan, it).is_empty()));
+        for prefix in reports.iter().filter_map(|it| it.subscriber).filter(|&it| lane::is_too_wide(&plan, it))
+        {
+            self.board.note_wide_prefix(prefix, lane::MOST_SUBSCRIBERS);
+        }
         Ok(Pending { sender, came_ms: came_ms as i64, response: request.response(secret), reports })
     }
 
