@@ -30,6 +30,8 @@ Ids outrank times. FreeRADIUS adds an Event-Timestamp to a message that has none
 
 A further fault of the same kind came up on paper. A BNG that was cut off sends its queue in order: A's Stop, 30 s late, and then B's Start. That Stop ended B's flows. A flow has no time of birth, so a late Stop now ends only the flows that have been silent since, and leaves the account in the record, so that the next Start ends the rest.
 
+Flows that have been silent since before a session began cannot be its own, so its first message ends them even if the record shows no customer. That costs a walk for each Start of a subscriber that has flows. [The bug's file](bugs/flows-of-a-customer-who-was-never-heard-of.md) has the cases.
+
 ## Histories that no node can tell apart
 
 - A late Stop without times, of a session that was never heard of; and the Stop of a new session whose Start was lost. Nothing is ended, since the next Start makes up for that.

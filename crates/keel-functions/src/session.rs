@@ -47,6 +47,8 @@ pub struct SessionReport {
     pub account: u32,
     /// When, in milliseconds since 1970. It is too late if the message was delayed and does not say so.
     pub time_ms: i64,
+    /// Whether the message has a way to say so: a delay, even of 0, or a stamp.
+    pub is_dated: bool,
     /// When the message came.
     pub came_ms: i64,
     /// When it happened by the NAS's own clock, in seconds, if it says.
@@ -59,6 +61,16 @@ impl SessionReport {
     /// The latest that its session can have begun.
     fn began_ms(&self) -> i64 {
         self.time_ms.saturating_sub(SECOND_MS * i64::from(self.age_s.unwrap_or(0)))
+    }
+
+    /// One from the future is left out, since every later session would seem to have come before it.
+    fn credible_stamp_s(&self) -> Option<u32> {
+        self.stamp_s.filter(|&it| SECOND_MS * i64::from(it) <= self.came_ms.saturating_add(PROMPT_MS))
+    }
+
+    /// Flows from before its session, which are left by a customer of whom nothing has been heard.
+    fn leftovers(&self) -> Option<Former> {
+        (self.is_dated && self.age_s.is_some()).then(|| Former::before(self.began_ms()))
     }
 }
 
@@ -89,6 +101,11 @@ enum Former {
 }
 
 impl Former {
+    /// For a session that began at about this time.
+    fn before(began_ms: i64) -> Self {
+        Self::SilentSince(began_ms.saturating_sub(SECOND_MS))
+    }
+
     /// For an address that changed hands at about `time_ms`.
     fn at(time_ms: i64, rounding_ms: i64, report: &SessionReport) -> Self {
         match report.came_ms.saturating_sub(time_ms) <= PROMPT_MS {
@@ -103,10 +120,10 @@ impl Session {
     fn after(known: Option<Self>, report: &SessionReport) -> (Self, Option<Former>) {
         let is_stop = report.event == SessionEvent::Stop;
         let (session, former) = match known {
-            None => (Self::begun_by(report, [0; _]), None),
+            None => (Self::begun_by(report, [0; _]), report.leftovers()),
             Some(known) if known.id == report.session && known.has_stopped == 0 => {
                 let began_ms = report.began_ms().min(known.began_ms);
-                let stamp_s = report.stamp_s.unwrap_or(0).max(known.stamp_s);
+                let stamp_s = report.credible_stamp_s().unwrap_or(0).max(known.stamp_s);
                 (Self { began_ms, stamp_s, ..known }, None)
             }
             Some(known) if known.id == report.session && known.is_begun_again_by(report) => {
@@ -117,13 +134,20 @@ impl Session {
             }
             Some(known) if !known.is_followed_by(report) => {
                 let past = if is_stop { known.past_with(report.session) } else { known.past };
-                return (Self { past, ..known }, None);
+                // Either time may be too late.
+                let stopped = Former::SilentSince(report.time_ms.saturating_add(SECOND_MS));
+                let former = Former::before(known.began_ms).min(stopped);
+                let is_of_another = is_stop && report.account != known.account;
+                return (Self { past, ..known }, is_of_another.then_some(former));
             }
             Some(known) => {
                 let next = Self::begun_by(report, known.past_with(known.id));
-                let is_stop_missing = ![NOBODY, next.account].contains(&{ known.account });
+                let is_stop_missing = known.account != next.account;
                 let former = Former::at(next.began_ms, -SECOND_MS, report);
-                (next, (is_stop_missing && report.age_s.is_some()).then_some(former))
+                match known.account == NOBODY {
+                    true => (next, report.leftovers()),
+                    false => (next, (is_stop_missing && report.age_s.is_some()).then_some(former)),
+                }
             }
         };
         if !is_stop {
@@ -137,7 +161,7 @@ impl Session {
     fn begun_by(report: &SessionReport, past: [u32; 4]) -> Self {
         Self {
             began_ms: report.began_ms(),
-            stamp_s: report.stamp_s.unwrap_or(0),
+            stamp_s: report.credible_stamp_s().unwrap_or(0),
             has_stopped: 0,
             deadline: ShardTime::default(),
             id: report.session,
@@ -153,7 +177,10 @@ impl Session {
 
     /// How much later than this session's last report another is, if the NAS has stamped both.
     fn lead_s_of(&self, report: &SessionReport) -> Option<i64> {
-        report.stamp_s.filter(|_| self.stamp_s != 0).map(|it| i64::from(it) - i64::from(self.stamp_s))
+        report
+            .credible_stamp_s()
+            .filter(|_| self.stamp_s != 0)
+            .map(|it| i64::from(it) - i64::from(self.stamp_s))
     }
 
     /// A NAS that has restarted may use the ids of stopped sessions again.

@@ -83,9 +83,12 @@ impl Cursor {
         self.reach(hour);
     }
 
-    /// Hours are sent in order.
+    /// Hours are sent in order, unless the calendar has been set back.
     fn reach(&mut self, hour: u64) {
-        self.from_hour = self.from_hour.max(hour.saturating_sub(OPEN_HOURS));
+        let first_open = hour.saturating_sub(OPEN_HOURS);
+        if !(first_open..=hour).contains(&self.from_hour) {
+            self.from_hour = first_open;
+        }
         self.offsets.retain(|&hour, _| hour >= self.from_hour);
     }
 
@@ -287,4 +290,17 @@ impl Tail {
 
 fn this_hour() -> u64 {
     calendar_ms() / HOUR_MS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_follows_a_calendar_that_is_set_back() {
+        let mut cursor = Cursor { from_hour: 1002, offsets: BTreeMap::new() };
+        cursor.advance(Mark { hour: 1000, file: 7, offset: 50, events: 1 });
+        assert_eq!(cursor.offset_in(1000, 7, 80), 50);
+        assert!(cursor.from_hour < 1000, "an event may wait in an earlier hour");
+    }
 }

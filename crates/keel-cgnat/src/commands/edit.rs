@@ -122,7 +122,7 @@ pub struct AddForward {
 
 impl AddForward {
     fn forward(&self) -> Forward {
-        Forward { protocol: self.port.protocol, external: self.port.external, inside: self.inside }
+        Forward::new(self.port.protocol, self.port.external, self.inside)
     }
 }
 

@@ -44,6 +44,7 @@ impl Line {
             account: customer,
             time_ms: now,
             came_ms: now,
+            is_dated: false,
             stamp_s: None,
             age_s,
         }
@@ -196,6 +197,36 @@ fn a_late_stop_leaves_the_flows_in_use_until_the_next_start() {
 }
 
 #[test]
+fn flows_from_before_a_session_end_though_their_customer_was_never_heard_of() {
+    for (has_record, is_dated) in [(true, true), (false, true), (true, false)] {
+        let mut line = Line::new(ROOM);
+        [Start, Stop].into_iter().filter(|_| has_record).for_each(|event| line.hear(1, event));
+        line.wait(2);
+        line.open(2);
+        line.wait(8);
+        let stop = line.aged(2, Stop, 8);
+        line.open(3);
+        line.take(SessionReport { is_dated, ..line.bare(3, Start) });
+        // One that has no date may be a late one, of the customer whose flows these are.
+        assert_eq!(line.live(), if is_dated { vec![3] } else { vec![2, 3] });
+        line.take(stop);
+        assert_eq!(line.live(), [3]);
+    }
+}
+
+#[test]
+fn a_stamp_from_the_future_holds_up_no_later_session() {
+    let mut line = Line::new(ROOM);
+    for (customer, ahead_s) in [(1, 3600), (2, 0), (3, 0)] {
+        let stamp_s = Some((line.now_ms() / 1000 + ahead_s) as u32);
+        line.take(SessionReport { stamp_s, ..line.bare(customer, Start) });
+        line.open(customer);
+        assert_eq!(line.live(), [customer]);
+        line.wait(5);
+    }
+}
+
+#[test]
 fn a_walk_that_another_report_has_overtaken_ends_nothing() {
     let mut line = Line::new(ROOM);
     line.hear(1, Start);
@@ -214,17 +245,15 @@ fn a_walk_that_another_report_has_overtaken_ends_nothing() {
 fn in_any_order_the_present_customer_loses_nothing_and_the_others_keep_nothing() {
     for seed in 0..200 {
         let (mut random, mut line, mut sent) = (StdRng::seed_from_u64(seed), Line::new(ROOM), Vec::new());
-        let mut is_any_heard = false;
         for customer in 1..=12 {
             for (event, age_s) in [(Start, 0), (Interim, 4), (Stop, 8)] {
                 let report = line.aged(customer, event, age_s);
                 let stamp_s = (seed % 2 == 0).then_some((report.time_ms / 1000) as u32);
-                sent.push(SessionReport { stamp_s, ..report });
+                sent.push(SessionReport { stamp_s, is_dated: true, ..report });
                 if random.random_bool(0.5) {
                     line.take(sent[sent.len() - 1]);
                     let is_clean = line.live().iter().all(|&it| it >= customer + u32::from(event == Stop));
-                    assert!(is_clean || !is_any_heard && event != Stop, "seed {seed}: {:?}", line.live());
-                    is_any_heard = true;
+                    assert!(is_clean, "seed {seed}: {:?}", line.live());
                 }
                 if event == Start {
                     line.open(customer);
@@ -234,11 +263,6 @@ fn in_any_order_the_present_customer_loses_nothing_and_the_others_keep_nothing()
                     line.take(sent[random.random_range(0..sent.len())]);
                 }
                 assert!(event == Stop || line.live().contains(&customer), "seed {seed}");
-                // Nothing can be known of a customer of whom no message has come.
-                if event == Stop && line.live().contains(&customer) {
-                    line.take(sent[sent.len() - 1 - random.random_range(0..3)]);
-                    is_any_heard = true;
-                }
             }
         }
     }

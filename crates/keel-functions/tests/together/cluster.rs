@@ -277,6 +277,7 @@ impl Cluster {
             account: customer,
             time_ms,
             came_ms: time_ms,
+            is_dated: false,
             stamp_s: None,
             age_s,
         }];

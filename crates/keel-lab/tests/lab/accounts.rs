@@ -20,8 +20,8 @@ use crate::support::sockets::{UdpFlow, expect_blocked};
 use crate::support::{TestLab, server, spec, subscriber};
 
 const SECRET: &str = "a secret";
-/// With the tolerance of `keel who` on either side of a flow.
-const SESSION: Duration = Duration::from_millis(1200);
+/// With the tolerance of `keel who` on either side of a flow, and the second before a message that it does not prove.
+const SESSION: Duration = Duration::from_millis(2200);
 
 /// The operator's host is the BNG. Its other address is that of one whose subscribers are in a realm.
 pub fn lab(spec: Spec) -> Result<TestLab> {

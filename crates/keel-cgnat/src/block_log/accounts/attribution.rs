@@ -15,7 +15,7 @@ use super::search::{FindReports, Found};
 use crate::block_log::report::{Report, Status};
 use crate::process::calendar_ms;
 
-/// Acct-Session-Time counts whole seconds.
+/// Acct-Session-Time and Acct-Delay-Time count whole seconds.
 const ROUNDING_MS: i64 = 1000;
 
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -43,6 +43,8 @@ struct Span<'a> {
     first: &'a Report,
     /// It is empty if its messages prove no stretch.
     proved: RangeInclusive<i64>,
+    /// The end of that stretch, less what a delay that was rounded down may hide.
+    sure_until: i64,
     /// It cannot have begun before this, if any message says when it did.
     earliest: i64,
     /// The latest that its Stop can have been.
@@ -60,10 +62,16 @@ impl<'a> Span<'a> {
         };
         let stops = || reports.iter().filter(|it| it.event == Status::Stop);
         let from = reports.iter().map(|it| latest(it)).min().expect("a session has a report");
-        let until =
-            stops().map(|it| made(it)).min().or(reports.iter().map(|it| made(it)).max()).unwrap_or(from);
-        let earliest = began.unwrap_or(i64::MIN);
-        Self { first: reports[0], proved: from..=until, earliest, stop: stops().map(|it| latest(it)).min() }
+        let end_by = |time: &dyn Fn(&Report) -> i64| {
+            stops().map(|it| time(it)).min().or(reports.iter().map(|it| time(it)).max()).unwrap_or(from)
+        };
+        Self {
+            first: reports[0],
+            proved: from..=end_by(&made),
+            sure_until: end_by(&|it| made(it) - if it.nas_time.is_none() { ROUNDING_MS } else { 0 }),
+            earliest: began.unwrap_or(i64::MIN),
+            stop: stops().map(|it| latest(it)).min(),
+        }
     }
 
     /// The times at which it was reported, in order.
@@ -117,7 +125,7 @@ impl Attribution {
         };
         let is_proved = |span: &&Span<'_>| {
             let is_against = |[first, last]: &[i64; 2]| last > span.proved.start() && *first <= end;
-            span.proved.contains(&start) && span.proved.contains(&end) && !signs(span).iter().any(is_against)
+            span.proved.contains(&start) && end <= span.sure_until && !signs(span).iter().any(is_against)
         };
         let is_possible = |span: &&Span<'_>| {
             let [first, last] = span.seen();
@@ -168,6 +176,7 @@ mod tests {
         let whole =
             [report("a", Start, 10), report("a", Stop, 20), report("b", Start, 30), report("b", Interim, 40)];
         assert_eq!([5, 15, 25, 35, 45].map(|second| at(&whole, second)), ["", "a", "", "b", "b?"]);
+        assert_eq!([19, 20].map(|second| at(&whole, second)), ["a", "a?"], "a delay is rounded down");
         let both_lost = [report("a", Start, 10), report("b", Interim, 40)];
         assert_eq!([15, 35, 45].map(|second| at(&both_lost, second)), ["a?b?", "a?b?", "b?"]);
         let reset = [report("a", Start, 10), report("", Reset, 20)];

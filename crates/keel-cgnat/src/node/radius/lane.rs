@@ -33,6 +33,7 @@ pub(super) const MOST_SUBSCRIBERS: usize = 256;
 pub(super) struct Pending {
     pub sender: SocketAddr,
     pub came_ms: i64,
+    pub says_delay: bool,
     pub response: Vec<u8>,
     pub reports: Vec<Report>,
 }
@@ -76,7 +77,9 @@ impl<H: FlowHost> Lane<H> {
         );
         let contacts = self.host.contacts().await.context("the node is too busy to say who is in contact")?;
         let of_message = |it: &Pending| {
-            Vec::from_iter(it.reports.iter().flat_map(|report| notices(&plan, report, it.came_ms)))
+            Vec::from_iter(
+                it.reports.iter().flat_map(|report| notices(&plan, report, it.came_ms, it.says_delay)),
+            )
         };
         let (notices, owners) = (Vec::from_iter(messages.iter().map(of_message)), self.board.owners());
         let teller = Teller { host: &self.host, credentials: &self.credentials, contacts: &contacts, owners };
@@ -171,7 +174,7 @@ pub(super) fn subscribers(plan: &Plan, reported: SubscriberName) -> Vec<(ShardId
     found
 }
 
-pub(super) fn notices(plan: &Plan, report: &Report, came_ms: i64) -> Vec<Notice> {
+pub(super) fn notices(plan: &Plan, report: &Report, came_ms: i64, says_delay: bool) -> Vec<Notice> {
     let event = match report.event {
         Status::Start => SessionEvent::Start,
         Status::Interim => SessionEvent::Interim,
@@ -188,6 +191,7 @@ pub(super) fn notices(plan: &Plan, report: &Report, came_ms: i64) -> Vec<Notice>
         // Two sessions without a name may be two customers'.
         account: if report.account.is_empty() { session } else { digest(&[&report.account]) },
         time_ms: *report.times_ms().start(),
+        is_dated: says_delay || report.nas_time.is_some(),
         came_ms,
         stamp_s: report.nas_time.map(|it| it.as_second() as u32),
         age_s: report.age_ms().map(|it| (it / 1000) as u32),

@@ -110,6 +110,10 @@ impl<'a> Request<'a> {
         Ok(subscribers.into_iter().map(|it| Report { subscriber: Some(it), ..report.clone() }).collect())
     }
 
+    pub fn says_delay(&self) -> bool {
+        self.all(ACCT_DELAY_TIME).next().is_some()
+    }
+
     fn all(&self, wanted: u8) -> impl Iterator<Item = &'a [u8]> {
         self.attributes.iter().filter(move |&&(kind, _)| kind == wanted).map(|&(_, value)| value)
     }

@@ -85,7 +85,7 @@ pub fn rehearse(plan: &Plan, datagram: &[u8], now_ms: u64) -> Vec<(SubscriberId,
     let realm = signed[1].is_multiple_of(2).then_some(300);
     let reports = request.reports(timestamp(now_ms), [192, 0, 2, 1].into(), realm).unwrap_or_default();
     reports.iter().for_each(|it| assert!(it.reads_back(), "{it:?} would not be found on the disk"));
-    let notices = reports.iter().flat_map(|it| lane::notices(plan, it, now_ms as i64));
+    let notices = reports.iter().flat_map(|it| lane::notices(plan, it, now_ms as i64, request.says_delay()));
     notices.map(|it| (it.subscriber.id(), it.report)).collect()
 }
 
@@ -129,7 +129,8 @@ impl<H: FlowHost> Server<H> {
         {
             self.board.note_wide_prefix(prefix, lane::MOST_SUBSCRIBERS);
         }
-        Ok(Pending { sender, came_ms: came_ms as i64, response: request.response(secret), reports })
+        let (says_delay, response) = (request.says_delay(), request.response(secret));
+        Ok(Pending { sender, came_ms: came_ms as i64, says_delay, response, reports })
     }
 
     fn client_at(&self, sender: IpAddr) -> Option<&Client> {
