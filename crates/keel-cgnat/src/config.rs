@@ -14,8 +14,12 @@ use keel_node::function::{self, Plan as _};
 use keel_packet::ipv6::LEAST_MTU;
 use keel_seal::KeyRing;
 
-pub use crate::plan::{Bgp, Blackhole, Floods, Radius, RadiusClient};
-use crate::plan::{NodePlan, lacks_of, layout_table};
+pub use crate::plan::bgp::Bgp;
+pub use crate::plan::floods::{Blackhole, Floods};
+use crate::plan::layout_table::read_into;
+use crate::plan::node_plan::NodePlan;
+pub use crate::plan::radius::{Radius, RadiusClient};
+use crate::plan::requirements::lacks_of;
 use crate::template::Templates;
 
 /// The sections as they are written.
@@ -62,7 +66,7 @@ impl Sections for NatSections {
             radius,
         } = self;
         bgp.iter().try_for_each(Bgp::check)?;
-        subscribers.classes.iter_mut().try_for_each(|class| layout_table::read_into(class, folder))?;
+        subscribers.classes.iter_mut().try_for_each(|class| read_into(class, folder))?;
         ensure!(
             log.directory.as_ref().is_none_or(|directory| !directory.as_os_str().is_empty()),
             "`log.directory` is empty; name a folder, or leave it out to keep no log"

@@ -1,14 +1,15 @@
 //! The NAT's settings, as the runtime sees them.
 
-mod bgp;
+pub(crate) mod bgp;
 mod filter;
-mod floods;
+pub(crate) mod floods;
 #[cfg(test)]
 mod lane_tests;
 pub(crate) mod layout_table;
-mod radius;
+pub(crate) mod node_plan;
+pub(crate) mod radius;
 mod records;
-mod requirements;
+pub(crate) mod requirements;
 #[cfg(test)]
 mod tests;
 
@@ -20,24 +21,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use keel_functions::{CollectorProtocol, LogSettings, Occupancy, Placement, Plan};
+use keel_functions::{CollectorProtocol, Occupancy, Placement};
 use keel_node::config::policy;
 use keel_node::function::{self, Policy};
 use keel_packet::rss::{Abilities, Lanes};
 use keel_state::{DerivedSize, Format, ShardId, Side};
 use toml::{Table, Value};
 
-pub use self::bgp::Bgp;
 pub use self::filter::Filter;
 pub(crate) use self::filter::read;
-pub use self::floods::{Blackhole, Floods};
-pub use self::radius::{Radius, RadiusClient};
-pub(crate) use self::requirements::lacks_of;
+pub use self::node_plan::NodePlan;
+pub(crate) use self::node_plan::within;
 use crate::block_log::{Files, FlowStore, Salvage};
 
 const POOL: &str = "nat.pool";
 const FIRST_WITH_LANES: Format = Format::of_runtime(16);
-const TAKES_REALMS: &str = "wire.inside.realms";
 const OVER_UDP: &str = "`log.protocol` is over UDP, so no node can tell if the collector misses events; \
     use TCP, or watch its sequence numbers and run `keel resend`";
 const NO_ACCOUNTS: &str = "NetFlow 9 has no field for an account, so the collector is sent nothing of `[radius]`; \
@@ -59,41 +57,6 @@ const NEW_IN_FORMAT_16: &[&str] = &[
     "subscribers.classes.gateways",
     "pcp",
 ];
-
-/// The functions' plan, and the settings of one node's log and routes.
-pub struct NodePlan {
-    pub plan: Arc<Plan>,
-    pub log: LogSettings,
-    pub bgp: Option<Bgp>,
-    pub floods: Floods,
-    pub radius: Option<Radius>,
-    /// `wire.inside.realms`.
-    pub takes_realms: bool,
-    /// What else a realm may need of `[wire]`, and this node lacks.
-    pub wire_lacks: Vec<String>,
-    /// The plan's.
-    policy: Policy,
-}
-
-impl NodePlan {
-    pub fn new(plan: Plan, log: LogSettings, bgp: Option<Bgp>) -> Self {
-        Self {
-            policy: Policy::of(plan.policy()),
-            plan: Arc::new(plan),
-            log,
-            bgp,
-            floods: Floods::default(),
-            radius: None,
-            takes_realms: false,
-            wire_lacks: Vec::new(),
-        }
-    }
-}
-
-/// The functions' plan within one that the runtime holds.
-pub(crate) fn within(plan: &dyn function::Plan) -> &Arc<Plan> {
-    &plan.downcast::<NodePlan>().plan
-}
 
 impl function::Plan for NodePlan {
     fn policy(&self) -> &Policy {

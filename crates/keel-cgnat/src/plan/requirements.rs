@@ -10,8 +10,10 @@ use keel_node::config::machine::try_to_write_in;
 use keel_node::function::Requirements;
 use keel_node::wire::{RealmNumbers, Wire};
 
-use super::{NodePlan, TAKES_REALMS};
+use super::node_plan::NodePlan;
 use crate::collector_tls::tls_config;
+
+const TAKES_REALMS: &str = "wire.inside.realms";
 
 const HAS_VXLAN: &str = "wire.listen";
 const SIDES_NUMBERS: [&str; 4] =

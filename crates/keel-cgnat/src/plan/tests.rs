@@ -1,3 +1,4 @@
+use keel_functions::{LogSettings, Plan};
 use keel_node::commands::as_file;
 use keel_node::config::Config;
 use keel_node::config::policy::{first, successor, text};

@@ -17,6 +17,8 @@ use crate::block_log::hung::Progress;
 
 /// The records come after so many bytes. Offsets count from there.
 pub(super) const HEADER_LEN: u64 = 64;
+/// A segment takes no more events after so long.
+pub(super) const OPEN_FOR_MS: u64 = 600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Name {
@@ -70,7 +72,7 @@ pub(super) struct Header {
 impl Header {
     /// What is safe to assume if it is damaged: any period may be in it, and all is owed.
     pub fn unknown(name: Name, uptime_s: i64) -> Self {
-        let times_ms = [0, name.began_ms.saturating_add(2 * super::store::OPEN_FOR_MS)];
+        let times_ms = [0, name.began_ms.saturating_add(2 * OPEN_FOR_MS)];
         Self { times_ms, cursor: Cursor::default(), twin: None, is_sender: true, idle_from_s: uptime_s }
     }
 

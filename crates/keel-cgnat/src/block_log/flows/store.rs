@@ -18,16 +18,14 @@ use keel_node::function::FunctionStatus;
 use nix::sys::statvfs::statvfs;
 
 use super::record::{Page, Stored, USUAL_LEN, encode};
-use super::segment::{Cursor, HEADER_LEN, Header, Name, Segment, Standing};
+use super::segment::{Cursor, HEADER_LEN, Header, Name, OPEN_FOR_MS, Segment, Standing};
 use crate::block_log::directory::FLOWS;
 use crate::block_log::hung::{Hung, Progress};
 use crate::block_log::time::HOUR_MS;
 use crate::block_log::{Contacts, Files, expiry};
 use crate::process::calendar_ms;
 
-/// A segment takes no more events after so long,
-pub(super) const OPEN_FOR_MS: u64 = 600_000;
-/// or once it has so many bytes. All of it is copied if its twin fails.
+/// A segment takes no more events once it has so many bytes.
 const FULL: u64 = 8 << 20;
 /// So much is read at a time.
 const PAGE: u64 = 96 << 10;

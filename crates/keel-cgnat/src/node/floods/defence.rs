@@ -21,9 +21,10 @@ use tracing::{info, warn};
 use super::board::{Board, list};
 use crate::admin::{Hold, Holds};
 use crate::block_log::ask;
+use crate::config::Blackhole;
 use crate::config::Config;
 use crate::node::walk;
-use crate::plan::{Blackhole, within};
+use crate::plan::within;
 use crate::steering::Routes;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
