@@ -261,6 +261,10 @@ impl Cluster {
         self.rig.end_flows(|it| chosen.contains(&listed(it).0));
     }
 
+    pub fn shard_with(&self, ends: Ends) -> ShardId {
+        self.shards().find(|&shard| self.flows_in(shard).any(|it| listed(it).0 == ends)).unwrap()
+    }
+
     /// Takes an accounting message about the subscriber of a flow, as its owner does.
     pub fn account(&mut self, ends: Ends, event: SessionEvent, customer: u32) {
         let all =

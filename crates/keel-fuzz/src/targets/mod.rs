@@ -33,6 +33,6 @@ macro_rules! targets {
 
 /// Every target.
 pub const TARGETS: &[Target] = targets![
-    admin, bfd, config, envelopes, frames, gateways, heartbeats, ipv6, map, messages, nat64, radius, sealed, tcp,
-    tunnel
+    admin, bfd, config, envelopes, frames, gateways, heartbeats, ipv6, map, messages, nat64, radius, sealed,
+    tcp, tunnel
 ];
