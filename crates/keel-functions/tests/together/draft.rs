@@ -55,7 +55,7 @@ const SHARED: [Dial; 16] = [
     ("timeouts.query_ports", &["", "7000"]),
 ];
 
-const OTHERS: [Dial; 24] = [
+const OTHERS: [Dial; 25] = [
     ("subscribers.prefixes", &["['100.64.0.0/24']", "['100.64.0.0/24', '100.65.0.0/24']"]),
     ("subscribers.max", &["200", "1000"]),
     ("subscribers.max_sessions", &["30", "50"]),
