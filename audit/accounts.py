@@ -5,11 +5,23 @@ Customers follow one another at each of some addresses. Their BNG dates its mess
 No customer may lose a flow, and none may inherit one once a message about it has been answered. Meanwhile floods fill a
 forward's room: its idle exchanges must outlast them, and a new caller must get in after each. KEEL_BIN names another folder of programs.
 """
-import argparse, collections, hashlib, itertools, json, os, random, socket, struct, subprocess, sys, tempfile, threading, time
+import argparse
+import collections
+import hashlib
+import itertools
+import json
+import os
+import random
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+import threading
+import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-sys.dont_write_bytecode = True
 from lab import BIN, enter, is_settled
 
 NAME, NODES, SECRET = f"accounts{os.getpid()}", 4, b"audit"
@@ -24,7 +36,8 @@ counts: collections.Counter[str] = collections.Counter()
 
 
 def lab(verb: str, *words: object) -> str:
-    return subprocess.run([f"{BIN}/keel-lab", verb, "--name", NAME, *map(str, words)], stdout=subprocess.PIPE, text=True, check=verb != "keel").stdout
+    command = [f"{BIN}/keel-lab", verb, "--name", NAME, *map(str, words)]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=verb != "keel").stdout
 
 
 def bound(host: str, address: Address) -> socket.socket:
@@ -72,7 +85,8 @@ class Message(NamedTuple):
                 body = b"".join(bytes([kind, len(value) + 2]) + value for kind, value in values.items())
                 head = struct.pack("!BBH", 4, number % 256, 20 + len(body))
                 try:
-                    client.sendto(head + hashlib.md5(head + bytes(16) + body + SECRET).digest() + body, (f"192.0.2.{10 + dice.randrange(NODES)}", 1813))
+                    signed = head + hashlib.md5(head + bytes(16) + body + SECRET).digest() + body
+                    client.sendto(signed, (f"192.0.2.{10 + dice.randrange(NODES)}", 1813))
                     if client.recv(4096)[0] == 5:
                         return
                 except OSError:
@@ -82,7 +96,8 @@ class Message(NamedTuple):
 def serve_customers(number: int, options: argparse.Namespace, until: float) -> None:
     dice, address, sent, former = random.Random(f"{options.seed} {number}"), f"100.64.1.{number}", [], []
     far = bound("outside", (f"198.19.1.{number}", 70))
-    for customer in itertools.takewhile(lambda _: time.time() < until, itertools.count()):
+
+    def serve(customer: int) -> None:
         account, began = f"c{number}-{customer}", time.time()
         # Nothing can be known of a customer of whom no message comes.
         lost = dice.choice([[], [], [START], [STOP], [START, STOP], [START, INTERIM]] if customer else [[]])
@@ -108,9 +123,12 @@ def serve_customers(number: int, options: argparse.Namespace, until: float) -> N
             old.send(dice)
         check("no flow lost", external and deliver(far, external, home), f"{account}; lost {lost}")
         time.sleep(QUIET_S)
-        former += [(account, home, external)] if external else []
+        former.extend([(account, home, external)] if external else [])
         expect_nothing_inherited(report(STOP))
         time.sleep(QUIET_S)
+
+    for customer in itertools.takewhile(lambda _: time.time() < until, itertools.count()):
+        serve(customer)
 
 
 def flood_a_forward(until: float) -> None:
@@ -172,7 +190,8 @@ def main() -> bool:
     with tempfile.NamedTemporaryFile() as secret:
         secret.write(SECRET), secret.flush()
         forward = "{{protocol='udp', external='{}:{}', inside='{}:{}'}}".format(*FORWARD, *HOME)
-        settings = ["flows.max=200000", "log.directory=blocks", "subscribers.max_sessions=1000", "subscribers.flow_limit=400", f"nat.forwards=[{forward}]",
+        settings = ["flows.max=200000", "log.directory=blocks", "subscribers.max_sessions=1000", "subscribers.flow_limit=400",
+                    f"nat.forwards=[{forward}]",
                     "timeouts.udp_s=3600", f"radius.clients=[{{address='192.0.2.1', secret_file='{secret.name}'}}]"]
         listens = [f"--set-on={node}:radius.listen=192.0.2.{10 + node}:1813" for node in range(NODES)]
         try:

@@ -95,6 +95,12 @@ impl RemoveForward {
     fn is_about(&self, forward: &Forward) -> bool {
         (forward.protocol, forward.external) == (self.protocol, self.external)
     }
+
+    fn is_in_range(&self, forward: &Forward) -> bool {
+        let skipped = self.external.port().checked_sub(forward.external.port());
+        (forward.protocol, forward.external.ip()) == (self.protocol, self.external.ip())
+            && forward.ports.zip(skipped).is_some_and(|(ports, it)| ports.get() > 1 && it < ports.get())
+    }
 }
 
 impl ListEdit for RemoveForward {
@@ -106,6 +112,9 @@ impl ListEdit for RemoveForward {
     }
 
     fn change(&self, forwards: &mut Vec<Forward>) -> Result<()> {
+        if let Some(range) = forwards.iter().find(|it| self.is_in_range(it)) {
+            bail!("that port is part of the range {range}; change that in a file, and run `keel apply`");
+        }
         forwards.retain(|it| !self.is_about(it));
         Ok(())
     }
@@ -269,5 +278,15 @@ mod tests {
         let edit = Exclusion::<false> { address: [198, 18, 0, 2].into() };
         let after: Vec<AddressRange> = edited(&edit, "nat.exclude = ['198.18.0.0/29']").try_into().unwrap();
         assert_eq!(after, ["198.18.0.0/31", "198.18.0.3-198.18.0.7"].map(|it| it.parse().unwrap()));
+    }
+
+    #[test]
+    fn no_port_of_a_range_is_removed_alone() {
+        let at = |port| SocketAddrV4::new([198, 18, 0, 1].into(), port);
+        let range = Forward { ports: 100.try_into().ok(), ..Forward::new(Protocol::Udp, at(5000), at(80)) };
+        let mut forwards = vec![range];
+        let remove = |port| RemoveForward { protocol: Protocol::Udp, external: at(port) };
+        let refused = [4999, 5000, 5099, 5100].map(|port| remove(port).change(&mut forwards).is_err());
+        assert_eq!((refused, forwards), ([false, true, true, false], vec![range]));
     }
 }
