@@ -275,7 +275,9 @@ impl Judge {
             }
             None => self.invitation(&packet),
         };
-        if let Some(passes) = self.terms.passes_untracked(Outside, &ends) {
+        // What is sent to a 1:1 address is translated, even if its far end is bypassed.
+        if let Some(passes) = self.terms.passes_untracked(Outside, &ends).filter(|_| packet.to == ends.inside)
+        {
             return assert_eq!(fate.ok(), arriving(ends, None).ok().filter(|_| passes), "it needs no flow");
         }
         let may_open = packet.is_first()
