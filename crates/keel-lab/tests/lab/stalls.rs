@@ -49,8 +49,9 @@ fn the_stalled_shards_are_those_that_forward_nothing() -> Result<()> {
     let worker = scene.lab.thread(VICTIM, "worker-0")?;
     ptrace::seize(worker, ptrace::Options::empty())?;
     ptrace::interrupt(worker)?;
-    let outcome = scene
-        .expect(&["unacknowledged", "worker_stuck"], |it| is_held(it) && it.shard.is_multiple_of(WORKERS));
+    let outcome = scene.expect(&["unacknowledged", "worker_stuck"], |it| {
+        is_held(it) && it.shard < scene.map.len() as u32 / WORKERS
+    });
     ptrace::detach(worker, None)?;
     outcome?;
 
