@@ -49,7 +49,8 @@ def start_moves(lab: Lab) -> list[int]:
     rows = json.loads(lab.keel("flows", "--json", "--subscriber", "100.64.0.0/22").stdout)["flows"]
     subscribers = {row["shard"]: row["inside"].split(":")[0] for row in rows}
     owned = [shard["shard"] for shard in shards if shard["owner"] == f"n{node}" and shard["shard"] in subscribers]
-    heated = lab.dice.choice([owned, [shard for shard in owned if shard % 2 == owned[0] % 2]])
+    half = len(shards) // 2
+    heated = lab.dice.choice([owned, [shard for shard in owned if shard // half == owned[0] // half]])
     before, start = orders(lab), time.time()
     pour(lab, f"heat {node} {heated}", itertools.cycle((subscribers[shard], 999) for shard in heated), 8000 if heated is owned else 5000)
     while not (new := orders(lab) - before) and time.time() < start + 10:
