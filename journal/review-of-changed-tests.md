@@ -346,3 +346,52 @@ The same reading found no sequence that breaks rules 1, 10 or 21 or a flow's ord
 
 Three of those were then made strict again. The stall is back at 2.1 s, and a trial now outlasts a backlog that drains. Letting it outlast the first round of any backlog failed a test of surges, so that round must be a stall's. The NAT's turns have their assertion, and the audit allows 2 ms.
 The other two tests of overload, and the judge on separate machines, are as described.
+
+## The changes since `99f03f1a`
+
+Read, and not run, by a check that wrote none of them, up to `e7722adc`. No fault test was found to have a lighter load or a second try, and no new test to assert nothing.
+
+| Weaker | Was the old one wrong? | What can now go unnoticed | Remedy |
+|---|---|---|---|
+| `together` keeps its customers by shard | No. Six seeds of 100 met [an open bug](bugs/a-session-stays-in-its-old-shard.md) | That bug, which has no test that is expected to fail | Write that test, and take the shard out of the key with the fix |
+| `together`'s story ends the untranslated flows of a subscriber that changes shard | They are a stated limit | What becomes of those flows | Judge that they are gone |
+| `together`'s judge of sleep | Yes. A former connection can be alive at a fault | A closed flow that sleeps without cause, if it had such a connection | |
+| `together`'s other new excuses: a tunnel that is taken from either side, a wait for a fixed port, and a minute more for the tables to empty | Outdated by 1:1 NAT, layouts and the gateway for FTP | A record of any kind that outlasts its timeout by under a minute, at a story's end | Allow the minute only where the gateway was on |
+| `consecutive_subscribers_cover_every_address_evenly` | Outdated with lanes | With lanes an address may have 38 to 42 subscribers. Without them it is still 39 to 41 | |
+| The stories of `together` and of the simulator | No | They have new actions, and two thirds have lanes, so a seed no longer tells the story that it did | Run the planted bugs again |
+
+| The required behaviour changed | The new test |
+|---|---|
+| A subscriber whose connection is gone is sent a reset | The simulator and the fuzzer judge it exactly. The bench and the audit at first let any bare reset pass. The audit now fails one for a live flow, and the bench one for a flow that it still probes at the end |
+| A subscriber may take the port of its own closed connection without a rest | `together` asks that it can get no further block. The bench knows a subscriber only by eight bits there, so it would miss one such mistake in 256 |
+| Inbound flows that never became exchanges make room whenever a caller is refused | `room_is_made_once_and_only_after_a_flood` went with its code. It asserted that 99 refusals a second end nothing, and now one is enough. A new lab test has exchanges outlast a flood |
+| Without `Event-Timestamp`, the last second of a session is not proved | Exact. The lab's sessions are a second longer |
+| A copy may be two batches ahead, and not four | Exact, with 6 for 8 |
+| A worker's shards are one stretch | `hot_workers`, `stalls` and the audit choose them so, with the same checks |
+| A file whose `nat.placement.lanes` differs is not refused | The test asserts that the node takes the cluster's |
+
+| As strict, or stricter | Why |
+|---|---|
+| `overload`'s two tests that the last section left weaker | They are exact again |
+| The placement's national test, `pools` and the samples of format 15 | The first two run with lanes and without, to the same limits. The samples are unchanged |
+| `fast_path`, `fast_path_kinds`, `protocol/kinds`, `floods/deficit`, the simulator's spy, and the tests of sessions | They gained cases, or lost an excuse |
+| The plants that were aimed anew | Each is the same mistake, except that `parking-verdict-for-the-oldest` now swaps the oldest and the newest. None was run |
+| The bench | It reads its rings whole, and its cards deal by lane as the node sets them up. `--one-owner` is off unless it is asked for |
+
+The same reading found these in the product, the bench and the manual. None was released.
+
+| Find | Outcome |
+|---|---|
+| A flood at one deterministic or 1:1 address lifted every blackhole | Fixed |
+| With lanes, a checkpoint in the log of blocks would have taken about 26 KB for a /16 with IPv6, or 220 MB a day | Fixed |
+| After one RADIUS stamp from the future, no Stop at that address ended anything | Fixed |
+| A late RADIUS report ended the next customer's PCP mappings | Fixed |
+| After the calendar was set back, a collector got the same hour over and over | Fixed |
+| `keel edit remove-forward` succeeded for a port within a range, and left it open | It is refused |
+| The bench gave the nodes rings of up to four times the default | Taken out |
+| A file from before lanes founds a cluster with lanes, where its forwards are misplaced | A step of the upgrade says so |
+| The promises left out resets, the ports of closed connections, and the new rule for floods | They are stated |
+| A subscriber that changes shard leaves its RADIUS session and its untranslated flows behind | Stated, and **not fixed** |
+
+Promises 2 and 3 are weaker than they were by the two exceptions above: ports of closed connections, and room for callers without a flood. No other promise, limit or step of an upgrade was found to be lost from the manual.
+Nothing was found that lets a packet out before its state is on two nodes, or that changes what format 15 sends or stores. The reading did not cover the drivers for DPDK and AF_XDP in depth, the API's TLS, or the MIB.
