@@ -72,6 +72,18 @@ They ran at a load of 50 to 240.
 | `keel who` on logs that the real programs of `cd59793f`, `ae6bd44` and `722cfc6` wrote | `7359f443` | No wrong answer. One needless `gap` was found, and is mended |
 | An independent record of clients | `7359f443` | Four bugs, of which [one is open](bugs/record-outages-in-turn-expire-live-flows.md). The selftest of `audit/run` failed at `both_holders_die`, whose two pauses came 90 ms apart. One NAT64 run lost 266 flows while its client was starved, and none on a repeat |
 
+### With the rebuilt packet path
+
+About 30,000 fresh seeds ran at `99f03f1a`, from 2701100000000, over all modes and at idle priority. Seven failed.
+
+| Seeds | Cause |
+|---|---|
+| Five | A hairpin's fragment was dropped. Three were traced to [repeated identifications](bugs/an-earlier-owner-repeats-identifications.md), and the other two look the same |
+| One | [Handovers shortened an outage](bugs/handovers-shorten-an-outage.md) |
+| One | [A port's rest was cut short](bugs/a-long-jump-hides-the-one-before.md) |
+
+Each fix has a test that failed without it. Lanes had shifted those seeds by then, so replaying them proves nothing.
+
 ## Earlier soaks
 
 `workloads/soak.toml` at `cbc75fb`, on 6 nodes at scale 0.01, in an 8-core virtual machine: four runs of 30 minutes with
