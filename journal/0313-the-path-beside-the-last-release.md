@@ -14,7 +14,7 @@ The runs in brackets are of a turn in which the guest waited 32 s for its host, 
 | `harborline.toml`, `direct`, M packets/s | (3.02: 0.99, 0 · 3.39: 1.09, 0) · 3.79: 1.28, 0 · **4.25: 1.43, 0** | 5.18: 1.89, 0 · 5.81: 2.09, 2% · 5.48: 2.07, 0 · 5.64: 2.14, 0 · **5.81: 2.15, 0** | 1.50 | 1.6 |
 | The same, `ecmp` | 2.59: 0.88, 0 · 2.9: 0.99, 0 · **3.25: 1.14, 0** | 4.61: 1.69, 0 · 5.16: 1.92, 3%* · 4.87: 1.83, 5%* · **4.59: 1.74, 0** | 1.53 | 1.6 |
 
-**None of the four aims is shown.** The first paces were too low, and there were too few runs to make that up.
+**These ratios are too high: see [0391](0391-both-knees-bracketed.md).** None of the four aims is shown. The first paces were too low, and there were too few runs to make that up.
 - With real frames and `ecmp`, the old knee lies between 6.6 and 7.5, so the ratio is **between 1.47 and 1.67**. It had been 1.29.
 - With real frames and `direct`, no run of either build failed, so 1.69 only compares two lower bounds.
 - With small frames no run of the old build failed, so those ratios may be lower. The new build passed at the highest pace that it was given with `direct`, so that one may be higher too.
