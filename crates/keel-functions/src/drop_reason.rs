@@ -66,7 +66,7 @@ pub enum DropReason {
     RateLimit,
     /// Flows that were opened from outside have as much of its shard as they may.
     InboundShare,
-    /// Its subscriber's external address has no port for it, or keeps its last ones for subscribers that have fewer.
+    /// Its subscriber's external address, or its range there, has no port for it, or keeps its last ones for subscribers that have fewer.
     PoolFull,
     /// Its subscriber's external address already has a tunnel of that protocol to that far end, has just had one, or is that far end.
     TunnelTaken,

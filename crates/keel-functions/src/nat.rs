@@ -1,6 +1,6 @@
 //! The NAT: which external address and port a new flow gets, and how its packets are rewritten.
 
-mod deterministic;
+pub(crate) mod deterministic;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 

@@ -5,7 +5,6 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use crate::workload::HostileKind;
 use crate::{Family, Side, family};
 
 /// What Ethernet adds to an IP packet, its check sequence included.
@@ -109,6 +108,23 @@ pub enum Tag {
         /// If its flow has expired, how long before it was sent.
         expired_ms: u32,
     },
+}
+
+/// Why a packet is sent that need not pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize, strum::IntoStaticStr, strum::FromRepr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum HostileKind {
+    /// From a stranger outside.
+    Unsolicited,
+    /// A segment of a live connection, far beyond its window.
+    OutOfWindow,
+    /// From the far end of a flow that has timed out.
+    Expired,
+    /// One that a live flow would accept, but for one flaw.
+    Malformed,
+    /// A subscriber's SYN that is never answered.
+    SynFlood,
 }
 
 impl Tag {

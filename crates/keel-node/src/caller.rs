@@ -2,9 +2,8 @@
 
 use std::cell::RefCell;
 
-use serde_json::{Map, Value};
-
-use crate::output::Transcript;
+use serde::Serialize;
+use serde_json::{Map, Value, json};
 
 thread_local! {
     static CALLER: RefCell<Option<Caller>> = const { RefCell::new(None) };
@@ -16,6 +15,23 @@ pub(crate) struct Caller {
     pub command: String,
     pub is_recorded: bool,
     pub transcript: Transcript,
+}
+
+/// What a command has said so far, where that is not printed at once.
+#[derive(Default, Serialize)]
+pub(crate) struct Transcript {
+    pub messages: Vec<String>,
+    pub warnings: Vec<String>,
+    #[serde(flatten)]
+    pub facts: Map<String, Value>,
+}
+
+impl Transcript {
+    fn into_keys(self) -> Map<String, Value> {
+        let Self { messages, warnings, mut facts } = self;
+        facts.extend([("messages".to_owned(), json!(messages)), ("warnings".to_owned(), json!(warnings))]);
+        facts
+    }
 }
 
 /// Runs `work` on this thread, so that the audit log and the policy's history name `user` and `command`. It prints nothing, and

@@ -10,30 +10,15 @@ use std::sync::{Mutex, MutexGuard, OnceLock};
 use anyhow::{Result, bail};
 use comfy_table::{CellAlignment, Table, presets};
 use serde::Serialize;
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
+
+use crate::caller::Transcript;
 
 /// Why the first line that was lost could not be written, unless its reader had only seen enough.
 static FAILURE: OnceLock<io::Error> = OnceLock::new();
 
 /// Present while a command that has no JSON of its own runs with `--json`.
 static TRANSCRIPT: Mutex<Option<Transcript>> = Mutex::new(None);
-
-/// What such a command has said so far.
-#[derive(Default, Serialize)]
-pub(crate) struct Transcript {
-    messages: Vec<String>,
-    warnings: Vec<String>,
-    #[serde(flatten)]
-    facts: Map<String, Value>,
-}
-
-impl Transcript {
-    pub(crate) fn into_keys(self) -> Map<String, Value> {
-        let Self { messages, warnings, mut facts } = self;
-        facts.extend([("messages".to_owned(), json!(messages)), ("warnings".to_owned(), json!(warnings))]);
-        facts
-    }
-}
 
 /// Changes that of this thread's [caller](crate::caller), or else of the process. `None` if neither keeps one.
 fn with_transcript<T>(change: impl Fn(&mut Transcript) -> T) -> Option<T> {

@@ -68,8 +68,16 @@ struct Logged {
 }
 
 impl Answer {
+    /// For one `port` of the block, which may lie across two subscribers' ranges.
+    pub fn of_port(port: u16, mut excerpt: Excerpt, times: &RangeInclusive<u64>, now_ms: u64) -> Self {
+        excerpt.events.retain(|(event, _)| {
+            event.run.is_none_or(|part| (event.block.port()..=part.last_port).contains(&port))
+        });
+        Self::new(&excerpt, times, now_ms)
+    }
+
     /// For `times`, in milliseconds since 1970, as asked at `now_ms`.
-    pub fn new(excerpt: &Excerpt, times: &RangeInclusive<u64>, now_ms: u64) -> Self {
+    pub(super) fn new(excerpt: &Excerpt, times: &RangeInclusive<u64>, now_ms: u64) -> Self {
         let passage = Passage::find(excerpt, times);
         if excerpt.events.iter().all(|(event, _)| event.run.is_none()) {
             return Self::of_block(excerpt, &passage, times, now_ms).0;

@@ -94,8 +94,8 @@ impl Search {
     /// The parts of a run that it is for, each of one subscriber.
     pub(super) fn parts_of(self, run: Run) -> Vec<Run> {
         match self {
-            Self::Block(Block { address, ports, .. }) if address == run.address() => {
-                Vec::from_iter(run.part_around(ports))
+            Self::Block(Block { address, ports: [first, last], .. }) if address == run.address() => {
+                run.each().filter(|it| it.start.port() <= last && it.extent.last_port >= first).collect()
             }
             Self::Address(_, address) if address == run.address() => run.each().collect(),
             Self::Subscriber(_, IpAddr::V4(subscriber)) => Vec::from_iter(run.part_of(subscriber)),

@@ -121,9 +121,9 @@ impl Story {
     ) -> (Vec<u8>, Vec<u8>, Option<Gap>) {
         let (times, mut excerpt) = (self.ms(*minutes.start())..=self.ms(*minutes.end()), Excerpt::default());
         for node in nodes {
-            excerpt.merge(self.files(node).search(block(port), &times).unwrap());
+            excerpt.merge(self.files(node).search(block(port - port % 64), &times).unwrap());
         }
-        let Answer { holders, possible_holders, gap } = Answer::new(&excerpt, &times, calendar_ms());
+        let Answer { holders, possible_holders, gap } = Answer::of_port(port, excerpt, &times, calendar_ms());
         let hosts =
             |of: Vec<super::Holding>| of.iter().map(|it| it.subscriber.id().to_bits() as u8).collect();
         (hosts(holders), hosts(possible_holders), gap)

@@ -9,6 +9,7 @@ use strum::EnumMessage;
 
 use super::envelope::qualified;
 use super::{Middlebox, waiting};
+use crate::nat::deterministic;
 use crate::{DropReason, Filtering, Flow, Layout, Mapping, Note, Realm, State, flow, mapping};
 
 /// One packet's prospects in its shard.
@@ -113,7 +114,7 @@ pub struct Room {
     pub shard_inbound_limit: usize,
     /// The blocks of ports that it holds.
     pub blocks: usize,
-    /// Free blocks on its address, or in the whole shard if it has none yet. `None` without NAT.
+    /// Free blocks on its address, or in the whole shard if it has none yet. With a layout, only those that it can get. `None` without NAT.
     pub free_blocks: Option<usize>,
     /// The most blocks that it may hold, if its address is down to its reserve.
     pub reserve_block_limit: Option<usize>,
@@ -299,9 +300,11 @@ impl<L: Layout> Middlebox<L> {
         });
         let pool = self.plan.nat.as_ref().zip(translation.map(|it| it.pool));
         let free = occupancy.ports().free_blocks();
-        let free_blocks = |(nat, pool)| match holding {
-            Some(holding) => free.count(holding.address()),
-            None => {
+        let own_ports = pool.and_then(|(nat, _)| nat.reserved.ports_of(subscriber));
+        let free_blocks = |(nat, pool)| match (own_ports.zip(translation), holding) {
+            (Some((own, translation)), _) => deterministic::free_blocks(nat, translation, occupancy, own),
+            (None, Some(holding)) => free.count(holding.address()),
+            (None, None) => {
                 occupancy.places_in_use(nat, pool, state.shard()).map(|(place, _)| free.count(place)).sum()
             }
         };
@@ -334,7 +337,7 @@ impl<L: Layout> Middlebox<L> {
                 .plan
                 .nat
                 .as_ref()
-                .zip(holding)
+                .zip(holding.filter(|_| own_ports.is_none()))
                 .and_then(|(nat, holding)| nat.block_reserve.limit(free.count(holding.address()))),
             records,
             free_records: self.free_for_flows(state),

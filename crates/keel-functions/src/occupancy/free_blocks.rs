@@ -125,7 +125,7 @@ impl FreeBlocks {
         })
     }
 
-    pub(super) fn is_free(&self, address: usize, block: u16) -> bool {
+    pub fn is_free(&self, address: usize, block: u16) -> bool {
         let block = usize::from(block);
         self.bits[address * self.words_per_address + block / WORD] & 1 << (block % WORD) == 0
     }

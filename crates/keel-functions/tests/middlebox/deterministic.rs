@@ -6,11 +6,11 @@ use std::net::SocketAddrV4;
 use keel_functions::DropReason::{PoolFull, Quota};
 use keel_functions::Happening::{self, Assigned, Held, Released};
 use keel_functions::{Plan, Sinks};
-use keel_state::ShardId;
+use keel_state::{ShardId, Side};
 
 use crate::block_log::deliver;
 use crate::forwards::wait;
-use crate::rig::{Rig, settings};
+use crate::rig::{Rig, explain, settings};
 use crate::wire::{SERVER, subscriber, udp};
 
 /// Four subscribers, and a pool of two addresses. Blocks have four ports.
@@ -103,6 +103,18 @@ fn without_room_beyond_the_ranges_or_with_no_blocks_allowed_nothing_overflows() 
         assert_eq!(ports(&mut rig, 2, 0..8), Vec::from_iter(first..first + 8));
         assert_eq!(rig.open(subscriber(2, 8)), Err(reason));
     }
+}
+
+#[test]
+fn a_subscriber_is_told_only_of_the_free_blocks_that_it_can_get() {
+    let mut rig = Rig::new(&layout("first_port = 2000, ports = 10", "block_limit = 1,"));
+    // Its range has two whole blocks, and it may have one more.
+    for (inside, free) in [(0..4, 3), (4..8, 2), (8..12, 1), (12..12, 0)] {
+        let room = explain(&mut rig, Side::Inside, &udp(subscriber(1, 99), SERVER)).room.unwrap();
+        assert_eq!((room.free_blocks, room.reserve_block_limit), (Some(free), None));
+        ports(&mut rig, 1, inside);
+    }
+    assert_eq!(rig.open(subscriber(1, 99)), Err(Quota));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 pub use self::kinds::Kind;
 use crate::Family;
+pub use crate::frame::HostileKind;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -156,17 +157,6 @@ pub struct Hostile {
     pub to_s: Option<f64>,
     #[serde(default = "one_in_a_hundred")]
     pub sources: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, strum::IntoStaticStr, strum::FromRepr)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum HostileKind {
-    Unsolicited,
-    OutOfWindow,
-    Expired,
-    Malformed,
-    SynFlood,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -51,11 +51,15 @@ fn a_port_is_named_by_the_layout_of_its_time() {
         (CHANGING, 200..=200, vec![1]),
         (CHANGING, 295..=295, vec![]),
         (CHANGING, 280..=310, vec![1, 7]),
-        // It lies across two ranges, and so was never used.
-        (UNUSED, 200..=200, vec![]),
+        // Their block lies across two ranges.
+        (1183, 200..=200, vec![1]),
+        (1184, 200..=200, vec![2]),
+        (1184, 280..=310, vec![2, 7]),
         (1216, 200..=200, vec![2]),
         (1216, 310..=310, vec![8]),
         (1408, 200..=200, vec![3]),
+        (1503, 200..=200, vec![3]),
+        (1504, 200..=200, vec![]),
         (1536, 200..=200, vec![]),
     ] {
         assert_eq!(story.ask(&["a"], port, minutes.clone()), (holders, vec![], None), "{port} {minutes:?}");

@@ -240,8 +240,7 @@ fn room_lines(room: &Room) -> Vec<(&'static str, String)> {
         room.logs_flows.then(|| ("log", "each flow that opens is logged, with its remote end".to_owned())),
     );
     if let Some(free) = room.free_blocks {
-        let place = if *blocks == 0 { "in its shard" } else { "on its address" };
-        lines.push(("pool", format!("it holds {blocks} blocks of ports, and {free} are free {place}")));
+        lines.push(("pool", format!("it holds {blocks} blocks of ports, and {free} are free for it")));
     }
     if let Some(limit) = room.reserve_block_limit {
         lines.push(("reserve", format!("those are kept for subscribers with fewer than {limit} blocks")));

@@ -37,7 +37,7 @@ impl Finding {
         let excerpt = Excerpt::of_port(excerpts.into_iter().map(|(_, excerpt)| excerpt));
         let damage = excerpt.damage.iter().cloned().collect();
         let judge = |excerpt| match question.subject {
-            Subject::Port(_) => Answer::new(&excerpt, &times, calendar_ms()),
+            Subject::Port(external) => Answer::of_port(external.port(), excerpt, &times, calendar_ms()),
             _ => Answer::of_blocks(excerpt, &times, calendar_ms()),
         };
         Self { ports, damage, ..Self::new(question, Answer::of_clusters(excerpt, judge)) }
