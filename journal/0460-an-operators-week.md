@@ -80,3 +80,4 @@ The worst gap was `who --file`, at over 25 ms for each line. A day's report from
 ## Not tried
 
 systemd's units, AF_XDP, DPDK, FRR, VRFs, fencing, overload, growth beyond four nodes, Grafana, the traps for a full pool, and PCP proper, as against NAT-PMP.
+`cargo install --git` found the package and compiled 271 crates, but was stopped for want of CPU. No test runs that line.
