@@ -99,11 +99,20 @@ impl Follower {
         *self = Self { is_let_go: true, ..Self::new(self.member, self.kind) };
     }
 
+    /// Has the notes sent again, for a copy that may be about to lead. Nothing acknowledges them, and it would take all the time
+    /// since the last ones that it got for an outage.
+    pub fn tell_again(&mut self) {
+        self.told_up_to = ShardTime(0);
+    }
+
     pub fn handle_ack(&mut self, ack: Ack, log: &Log, term: Term, context: &mut Context<'_, impl Output>) {
         let shared = log.best_match(ack.position);
         let is_on_our_log = shared == ack.position;
         // Acknowledgements can overtake each other. What is known only moves forward, and a guess only back.
         if is_on_our_log && ack.position.epoch == term.epoch {
+            if ack.complete && !self.is_complete() {
+                self.tell_again();
+            }
             self.complete = self.complete.max(Some(ack.complete));
             self.is_resized |= ack.complete & ack.is_resized;
         }

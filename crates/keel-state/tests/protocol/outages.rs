@@ -281,6 +281,40 @@ fn so_does_one_whose_shard_is_handed_over_just_after_a_short_fault() {
     }
 }
 
+/// Whether a message is an owner's notes, in either format.
+fn is_notes(message: &Datagram) -> bool {
+    message.channel == Channel::Log && matches!(message.bytes[0], 7 | 8)
+}
+
+#[test]
+fn a_new_backup_that_missed_its_first_notes_takes_over_with_no_outage() {
+    let mut shard = Shard::new();
+    shard.entry = next_entry(&shard.entry, &[0, 1, 2]);
+    (0..3).for_each(|node| shard.network.adopt(node, SHARD, &shard.entry));
+    let mut is_first = true;
+    shard.network.settle_with(|it| !(it.to == 2 && is_notes(it) && std::mem::take(&mut is_first)));
+    shard.network.finish_work();
+    shard.entry.backups.reverse();
+    shard.fail_over();
+    shard.run(6);
+    assert!(!is_first && !shard.lets_far_end_in(1));
+    assert_eq!(shard.owner().credits().count(), 0);
+}
+
+#[test]
+fn so_does_an_heir_that_missed_the_latest_ones() {
+    let mut shard = Shard::new();
+    shard.run_with(1500, |it| !is_notes(it));
+    let (now, epoch) = (shard.network.now, shard.entry.epoch);
+    shard.owner().stop(now, SHARD, epoch);
+    shard.run_with(10, |_| true);
+    shard.entry = Entry { past: Vec::new(), ..next_entry(&shard.entry, &[1, 0]) };
+    (0..3).for_each(|node| shard.network.adopt(node, SHARD, &shard.entry));
+    shard.run(5);
+    assert!(!shard.lets_far_end_in(1));
+    assert_eq!(shard.owner().credits().count(), 0);
+}
+
 #[test]
 fn failovers_that_follow_each_other_closely_are_an_outage() {
     let mut shard = Shard::new();
