@@ -13,6 +13,10 @@ use keel_sim::{
 };
 use rayon::prelude::*;
 
+/// The C library's takes a sixth of a seed's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs the real protocol, failure detector, NAT and firewall through seeded faults, and checks every promise.
 #[derive(Parser)]
 #[command(version)]

@@ -1,7 +1,7 @@
 //! The event loop.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 
 use keel_state::{Format, Formats, Member, Side};
 use rand::prelude::*;
@@ -76,9 +76,10 @@ pub struct World {
     pub suspicions: usize,
     /// The last that any node asked for. The next is likely to ask for the same.
     pub placement: keel_cluster::Placement,
-    /// By time, and then in the order they were scheduled.
-    agenda: BinaryHeap<Reverse<(Nanos, u64)>>,
-    events: BTreeMap<u64, Event>,
+    /// By time, and then in the order they were scheduled. The last is each one's place among the events.
+    agenda: BinaryHeap<Reverse<(Nanos, u64, usize)>>,
+    events: Vec<Option<Event>>,
+    vacant: Vec<usize>,
     scheduled: u64,
     history: Vec<String>,
 }
@@ -136,7 +137,8 @@ impl World {
             suspicions: 0,
             placement: Default::default(),
             agenda: BinaryHeap::new(),
-            events: BTreeMap::new(),
+            events: Vec::new(),
+            vacant: Vec::new(),
             scheduled: 0,
             history: Vec::new(),
             random,
@@ -183,10 +185,12 @@ impl World {
 
     pub fn run_for(&mut self, duration: Nanos) -> Verdict {
         let until = self.now + duration;
-        while let Some(&Reverse((at, number))) = self.agenda.peek().filter(|Reverse((at, _))| *at <= until) {
+        while let Some(&Reverse((at, _, place))) = self.agenda.peek().filter(|Reverse((at, ..))| *at <= until)
+        {
             self.agenda.pop();
             self.now = at;
-            match self.events.remove(&number).expect("each is on the agenda once") {
+            self.vacant.push(place);
+            match self.events[place].take().expect("each is on the agenda once") {
                 Event::Input(member, thread, input) => self.deliver(member, thread, input)?,
                 Event::Etcd(request) => self.serve(request)?,
                 Event::Start(node) => self.start(node),
@@ -209,8 +213,12 @@ impl World {
 
     pub fn schedule(&mut self, delay: Nanos, event: Event) {
         self.scheduled += 1;
-        self.agenda.push(Reverse((self.now + delay, self.scheduled)));
-        self.events.insert(self.scheduled, event);
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.agenda.push(Reverse((self.now + delay, self.scheduled, place)));
+        self.events[place] = Some(event);
     }
 
     /// Any length of time between the two, with short ones as likely as long ones.
