@@ -200,6 +200,8 @@ pub(super) struct Meter {
     last_step: Option<Step>,
     /// Whether it has been found dead, and no full-size probe has come since.
     is_dead: bool,
+    /// Whether nothing has come since it was last [excused](Self::excuse). A gap shows only once a later datagram has come.
+    is_gap_excused: bool,
     /// The datagrams that it has lost in all.
     lost: f64,
     /// The newest full-size probe when it last lost something, and whether it had had a clean run when the newest came.
@@ -228,6 +230,7 @@ impl Meter {
             excess: Default::default(),
             last_step: None,
             is_dead: false,
+            is_gap_excused: false,
             lost: 0.0,
             lost_at_probe: 0,
             is_clean: false,
@@ -265,13 +268,18 @@ impl Meter {
     /// Takes in new counts without holding what is missing from them against the path.
     pub fn excuse(&mut self, now: Time, received: Received) {
         (self.datagrams.in_a_row, self.probes.in_a_row) = (0, 0);
-        self.last_step = None;
+        (self.last_step, self.is_gap_excused) = (None, true);
         self.is_dead &= received.probe == self.received.probe;
         (self.received, self.at_probe, self.trial) = (received, received, (now, received));
     }
 
     /// Takes in new counts. They are not `steady` just after this node has stalled.
     pub fn update(&mut self, now: Time, read_up_to: Time, received: Received, is_steady: bool) {
+        if self.is_gap_excused && received.expected > self.received.expected {
+            self.excuse(now, received);
+            self.is_gap_excused = false;
+            return;
+        }
         let was_working = self.received.probe > 0 && !self.is_dead;
         let has_probe = received.probe != self.received.probe;
         self.is_dead &= !has_probe;
