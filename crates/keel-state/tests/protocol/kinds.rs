@@ -206,6 +206,23 @@ fn packets_of_one_flow_share_a_change_until_it_would_carry() {
     assert_eq!([2, 3, 4, 5].map(|packets| logged(packets) - logged(1)), [0, 8, 8, 16]);
 }
 
+/// They fill several batches, and only the first few of those arrive.
+#[test]
+fn no_plain_packet_leaves_ahead_of_the_batch_that_has_its_change() {
+    let packets = Vec::from_iter((0..400).map(|place| [place % 4 * 2 * u32::from(SHARDS), PLAIN, place]));
+    for (batches, in_buffers) in (1..4).flat_map(|batches| [(batches, 0), (batches, 100)]) {
+        let mut network = network(24);
+        inject(&mut network, &packets, in_buffers);
+        let sent = std::mem::take(&mut network.in_flight);
+        sent.iter().take(batches).for_each(|batch| network.deliver(batch));
+        network.settle_with(|datagram| datagram.to == 0);
+        let records = network.engines[1].store(ShardId(0)).unwrap().records_from(Slot(0));
+        let on_backup = records.map(|(_, record)| record.packets as usize - 1).sum();
+        assert!((1..packets.len()).contains(&on_backup));
+        assert!(network.emitted.len() <= on_backup, "{} left, {on_backup} are safe", network.emitted.len());
+    }
+}
+
 proptest! {
     #[test]
     fn no_packet_passes_another_of_its_flow_or_one_that_has_no_kind(
