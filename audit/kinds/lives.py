@@ -68,11 +68,15 @@ def outages(lives: list[Life]) -> dict[str, list[Span]]:
     gaps = collections.defaultdict(list)
     for life in (it for it in lives if it.call.habit != "idle"):
         for role in ("caller", "callee"):
-            last = life.born
-            for sent in (it for it in life.packets if it.role == role and it.arrivals):
-                if sent.arrivals[0][0] - last > SHORTEST_OUTAGE_S:
+            last, owed_since = life.born, None
+            for sent in (it for it in life.packets if it.role == role):
+                owed_since = owed_since or sent.time
+                if not sent.arrivals:
+                    continue
+                # A client that sends late makes gaps too, which are no outage.
+                if sent.arrivals[0][0] - max(last, owed_since - PACE_S) > SHORTEST_OUTAGE_S:
                     gaps[life.call.kind].append((last, sent.arrivals[0][0] + ENDS_WITHIN_S))
-                last = sent.time
+                last, owed_since = sent.time, None
     return {kind: merged(spans) for kind, spans in gaps.items()}
 
 
