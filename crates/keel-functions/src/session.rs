@@ -1,5 +1,5 @@
-//! Whose session an inside address is in, as RADIUS has reported it. That decides which flows a report ends, so it is a record of
-//! the subscriber's shard. From format 16 on.
+//! Whose session an inside address is in, as RADIUS has reported it. That decides which flows a report ends, so it is a replicated
+//! record. It [stays in one shard](Plan::shard_of_session), which need not be the one that has the flows. From format 16 on.
 //!
 //! Sessions at one address never overlap, but their reports can be lost, repeated or late. The record has the latest session, and the
 //! ids of some that are over. A report about one of those ends nothing. One about an unknown session is placed by its times.
@@ -11,7 +11,7 @@ use keel_state::{ShardTime, Side, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::flow::{Class, Typed, contents};
-use crate::{Flow, Layout, Middlebox, State, SubscriberId};
+use crate::{Flow, Layout, Middlebox, Plan, State, SubscriberId, SubscriberName};
 
 /// It sets these records apart from the others of their class.
 const PROTOCOL: u8 = 1;
@@ -19,7 +19,7 @@ const PROTOCOL: u8 = 1;
 const SECOND_MS: i64 = 1000;
 /// A report that is no later than this is taken to be about the present.
 const PROMPT_MS: i64 = 2 * SECOND_MS;
-/// After its last report. That of a session which has not stopped also stays for as long as its subscriber has flows.
+/// After its last report. That of a session which has not stopped also stays for as long as its subscriber may have flows.
 const LIFETIME: Duration = Duration::from_hours(7 * 24);
 // The timers must be able to compare its deadline with that of a flow which has been made overdue.
 const _: () = assert!(LIFETIME.as_secs() + 3600 < ShardTime::MAX_SPAN.as_secs());
@@ -69,13 +69,12 @@ impl SessionReport {
     }
 
     /// Flows from before its session, which are left by a customer of whom nothing has been heard.
-    fn leftovers(&self) -> Option<Former> {
-        (self.is_dated && self.age_s.is_some()).then(|| Former::before(self.began_ms()))
+    fn leftovers(&self) -> Option<FormerFlows> {
+        (self.is_dated && self.age_s.is_some()).then(|| FormerFlows::before(self.began_ms()))
     }
 }
 
 contents! {
-    #[derive(Debug, PartialEq)]
     struct Session {
         /// The latest that it can have begun.
         began_ms: i64,
@@ -93,14 +92,15 @@ contents! {
 }
 
 /// Which of a subscriber's flows are a former customer's. The later variant covers more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Former {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FormerFlows {
     /// Those that have been silent since this time. The others may be the next customer's.
     SilentSince(i64),
+    /// Every one.
     All,
 }
 
-impl Former {
+impl FormerFlows {
     /// For a session that began at about this time.
     fn before(began_ms: i64) -> Self {
         Self::SilentSince(began_ms.saturating_sub(SECOND_MS))
@@ -117,7 +117,7 @@ impl Former {
 
 impl Session {
     /// The record after a `report`, and the flows that must end before it is stored.
-    fn after(known: Option<Self>, report: &SessionReport) -> (Self, Option<Former>) {
+    fn after(known: Option<Self>, report: &SessionReport) -> (Self, Option<FormerFlows>) {
         let is_stop = report.event == SessionEvent::Stop;
         let (session, former) = match known {
             None => (Self::begun_by(report, [0; _]), report.leftovers()),
@@ -135,15 +135,15 @@ impl Session {
             Some(known) if !known.is_followed_by(report) => {
                 let past = if is_stop { known.past_with(report.session) } else { known.past };
                 // Either time may be too late.
-                let stopped = Former::SilentSince(report.time_ms.saturating_add(SECOND_MS));
-                let former = Former::before(known.began_ms).min(stopped);
+                let stopped = FormerFlows::SilentSince(report.time_ms.saturating_add(SECOND_MS));
+                let former = FormerFlows::before(known.began_ms).min(stopped);
                 let is_of_another = is_stop && report.account != known.account;
                 return (Self { past, ..known }, is_of_another.then_some(former));
             }
             Some(known) => {
                 let next = Self::begun_by(report, known.past_with(known.id));
                 let is_stop_missing = known.account != next.account;
-                let former = Former::at(next.began_ms, -SECOND_MS, report);
+                let former = FormerFlows::at(next.began_ms, -SECOND_MS, report);
                 match known.account == NOBODY {
                     true => (next, report.leftovers()),
                     false => (next, (is_stop_missing && report.age_s.is_some()).then_some(former)),
@@ -153,8 +153,8 @@ impl Session {
         if !is_stop {
             return (session, former);
         }
-        let former = Former::at(report.time_ms, SECOND_MS, report);
-        let account = if former == Former::All { NOBODY } else { session.account };
+        let former = FormerFlows::at(report.time_ms, SECOND_MS, report);
+        let account = if former == FormerFlows::All { NOBODY } else { session.account };
         (Self { has_stopped: 1, account, ..session }, Some(former))
     }
 
@@ -203,20 +203,12 @@ impl Session {
 }
 
 /// Why reports are not stored yet.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Obstacle {
     /// The shard has its part of `subscribers.max_sessions`.
     NoRoom,
     /// Each of the subscriber's flows must first be shown to [`Middlebox::end_former`].
-    Flows(Handover),
-}
-
-/// The ending of a former customer's flows. It is void once another report has changed the record that it was judged by, so no
-/// report ends the flows of a customer whose own has been stored meanwhile.
-#[derive(Clone, Copy, Debug)]
-pub struct Handover {
-    known: Option<Session>,
-    silent_since: Option<ShardTime>,
+    Flows(FormerFlows),
 }
 
 impl<L: Layout> Flow<L> {
@@ -226,65 +218,68 @@ impl<L: Layout> Flow<L> {
     }
 }
 
+/// From the first of these calls until its reports are stored, no other report about the subscriber may be answered. The flows that
+/// are ended could otherwise be the next customer's.
 impl<L: Layout> Middlebox<L> {
-    /// Stores what these `reports` say, in their order. If that has needed a [`Handover`], pass it once it is `done`.
+    /// Whether a subscriber may have flows. `None` unless they would be in this shard.
+    pub fn has_flows_of(&self, state: &State<'_, L>, subscriber: SubscriberId) -> Option<bool> {
+        (self.check_policy().is_ok() && !self.plan().has_elsewhere(subscriber, state.shard()))
+            .then(|| state.derived().has_subscriber(subscriber))
+    }
+
+    /// Stores what these `reports` say, in their order, unless they end more flows than have `ended`. It is for
+    /// [the shard of the session](Plan::shard_of_session).
     pub fn note_session(
         &self,
         state: &mut State<'_, L>,
-        subscriber: SubscriberId,
+        subscriber: SubscriberName,
         reports: &[SessionReport],
-        done: Option<&Handover>,
+        ended: Option<FormerFlows>,
     ) -> Result<(), Obstacle> {
-        let (slot, known) = find(state, subscriber).unzip();
+        let keys = keys_of(subscriber);
+        let found = Typed::<Session, L>::find(state, Side::Inside, &keys);
+        let (slot, known) = found.map(|(slot, record)| (slot, record.contents())).unzip();
         if known.is_none() && state.derived().vacant_sessions() == 0 {
             return Err(Obstacle::NoRoom);
         }
-        let take = |(session, so_far): (_, Option<Former>), report| {
+        let take = |(session, so_far): (_, Option<FormerFlows>), report| {
             let (session, former) = Session::after(session, report);
             (Some(session), so_far.max(former))
         };
         let (Some(session), former) = reports.iter().fold((known, None), take) else { return Ok(()) };
-        if let Some(former) = former
-            && state.derived().has_subscriber(subscriber)
-            && done.is_none_or(|it| it.known != known)
-        {
-            let silent_since = match former {
-                Former::All => None,
-                Former::SilentSince(time_ms) => {
-                    let ago_ms = (self.calendar_ms() as i64)
-                        .saturating_sub(time_ms)
-                        .clamp(0, LIFETIME.as_millis() as i64);
-                    Some(state.now().plus_millis((ago_ms as u32).wrapping_neg()))
-                }
-            };
-            return Err(Obstacle::Flows(Handover { known, silent_since }));
+        if let Some(former) = former.filter(|_| former > ended) {
+            return Err(Obstacle::Flows(former));
         }
         let deadline =
             state.now().after(if session.has_stopped == 0 { LIFETIME } else { LIFETIME_IF_STOPPED });
-        let record = Typed::new(keys_of(subscriber), Session { deadline, ..session });
+        let record = Typed::new(keys, Session { deadline, ..session });
         state.put_even_if_full(slot, &record).map(drop).ok_or(Obstacle::NoRoom)
     }
 
-    /// [Ends](Self::end) a flow of the `handover`'s subscriber, if it is the former customer's.
-    pub fn end_former(&mut self, state: &mut State<'_, L>, handover: &Handover, flow: &Flow<L>) -> bool {
+    /// [Ends](Self::end) a flow, if it is one of its subscriber's `former` ones.
+    pub fn end_former(&mut self, state: &mut State<'_, L>, former: FormerFlows, flow: &Flow<L>) -> bool {
         let Some((_, flow)) = crate::mapping::find(state, Side::Inside, flow) else { return false };
         let idle_ms = match crate::mapping::ForwardRecord::of(flow).lease() {
             Some(lease) => state.now().millis_since(lease.granted),
             None => self.plan().idle_ms(state.now(), &flow),
         };
-        let is_silent = |since| idle_ms >= state.now().millis_since(since);
-        handover.silent_since.is_none_or(is_silent)
-            && find(state, flow.subscriber()).map(|(_, session)| session) == handover.known
-            && self.end(state, &flow)
+        let is_former = match former {
+            FormerFlows::All => true,
+            FormerFlows::SilentSince(time_ms) => {
+                let ago_ms = (self.calendar_ms() as i64).saturating_sub(time_ms);
+                i64::from(idle_ms) >= ago_ms.clamp(0, LIFETIME.as_millis() as i64)
+            }
+        };
+        is_former && self.end(state, &flow)
     }
 }
 
 /// For a record that is due.
-pub(crate) fn time_out<L: Layout>(state: &mut State<'_, L>, slot: Slot, record: Flow<L>) {
+pub(crate) fn time_out<L: Layout>(state: &mut State<'_, L>, plan: &Plan, slot: Slot, record: Flow<L>) {
     let [high, low] = [record.as_ipv4().inside(), record.as_ipv4().remote()].map(|it| it.ip().to_bits());
     let subscriber = SubscriberId::from_bits(u64::from(high) << u32::BITS | u64::from(low));
     let is_wanted = Typed::<Session, L>::of(record).contents().account != NOBODY
-        && state.derived().has_subscriber(subscriber)
+        && (state.derived().has_subscriber(subscriber) || plan.has_elsewhere(subscriber, state.shard()))
         && state.derived().keeps_sessions();
     match is_wanted {
         true => state.update(slot, &record.with_deadline(state.now().after(LIFETIME_IF_STOPPED))),
@@ -292,16 +287,10 @@ pub(crate) fn time_out<L: Layout>(state: &mut State<'_, L>, slot: Slot, record: 
     }
 }
 
-/// Without its deadline, which is no part of what it says.
-fn find<L: Layout>(state: &mut State<'_, L>, subscriber: SubscriberId) -> Option<(Slot, Session)> {
-    let (slot, record) = Typed::<Session, L>::find(state, Side::Inside, &keys_of(subscriber))?;
-    Some((slot, Session { deadline: ShardTime::default(), ..record.contents() }))
-}
-
-/// Both keys have all the bits of the subscriber, of whatever family.
-fn keys_of<L: Layout>(subscriber: SubscriberId) -> Flow<L> {
-    let bits = subscriber.to_bits();
+/// Both keys have all the bits of the subscriber, of whatever family, and its length.
+fn keys_of<L: Layout>(subscriber: SubscriberName) -> Flow<L> {
+    let (bits, length) = (subscriber.id().to_bits(), subscriber.length().into());
     let [high, low] =
-        [bits >> u32::BITS, bits].map(|it| SocketAddrV4::new(Ipv4Addr::from_bits(it as u32), 0));
+        [bits >> u32::BITS, bits].map(|it| SocketAddrV4::new(Ipv4Addr::from_bits(it as u32), length));
     Flow::aside(Class::Counters, PROTOCOL, [high, high, low])
 }

@@ -12,6 +12,6 @@ pub(crate) use self::floods::{FloodReport, Hold, Holds, WorstAddresses};
 pub(crate) use self::messages::{
     Census, Location, Measure, Probe, Prospect, Request, Response, ShardCounts, Weight,
 };
-pub(crate) use self::sessions::{Notice, Notices, Unsettled};
+pub(crate) use self::sessions::{Notice, Notices, Outcomes, SessionUpdate, SessionUpdates};
 pub use crate::block_log::{Block, Search, Subject};
 pub use crate::plan::Filter;

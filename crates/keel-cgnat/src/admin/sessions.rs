@@ -1,8 +1,7 @@
-//! What the node that has taken an accounting message tells the owner of the subscriber's shard. From format 16 on.
+//! The way of an accounting message: from the node that has taken it to the owner of the subscriber's shard, and from there to
+//! the owner of the shard that has its session. From format 16 on.
 
-use std::collections::BTreeSet;
-
-use keel_functions::{SessionReport, SubscriberName};
+use keel_functions::{FormerFlows, Obstacle, SessionReport, SubscriberName};
 use keel_node::function::FunctionRequest;
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
@@ -13,7 +12,7 @@ pub(crate) struct Notices(pub Vec<Notice>);
 
 impl FunctionRequest for Notices {
     const TOPIC: u8 = 13;
-    type Response = Unsettled;
+    type Response = Outcomes;
 }
 
 /// One message about one subscriber. It names no account.
@@ -24,20 +23,26 @@ pub(crate) struct Notice {
     pub report: SessionReport,
 }
 
-/// The notices that must come again.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Unsettled {
-    /// All of these shards.
-    pub shards: BTreeSet<ShardId>,
-    /// Those of the subscribers with these bits.
-    pub without_room: BTreeSet<u64>,
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SessionUpdates(pub Vec<SessionUpdate>);
+
+impl FunctionRequest for SessionUpdates {
+    const TOPIC: u8 = 14;
+    type Response = Outcomes;
 }
 
-impl Unsettled {
-    pub fn has(&self, notice: &Notice) -> bool {
-        self.shards.contains(&notice.shard) || self.without_room.contains(&notice.subscriber.id().to_bits())
-    }
+/// What is to be stored of one subscriber.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SessionUpdate {
+    pub subscriber: SubscriberName,
+    pub reports: Vec<SessionReport>,
+    /// The flows that it is known not to have.
+    pub ended: Option<FormerFlows>,
 }
+
+/// For each subscriber, what is in the way of its reports, or `None` if they are on the backups too. Nothing is certain of a
+/// subscriber that is left out.
+pub(crate) type Outcomes = Vec<(SubscriberName, Option<Obstacle>)>;
 
 #[cfg(test)]
 mod tests {
@@ -49,7 +54,8 @@ mod tests {
         keel_samples::check("account-requests", |format| match format.runtime {
             ..16 => String::new(),
             _ => {
-                keel_samples::message::<(Notices, Unsettled)>("Notices")
+                keel_samples::message::<(Notices, Outcomes)>("Notices")
+                    + &keel_samples::message::<SessionUpdates>("SessionUpdates")
                     + &keel_samples::message::<AccountLines>("AccountLines")
                     + &keel_samples::message::<(FindReports, Found)>("FindReports")
             }

@@ -103,8 +103,10 @@ impl Choice {
         self.suggest_external(&plan);
         if !consent.yes {
             let is_any =
-                show_count(&client, self.shards(&plan), &self.filter(false), &*config.common.plan, |_| true)
-                    .await;
+                show_count(&client, self.shards(&plan), &self.filter(false), &*config.common.plan, |_, _| {
+                    true
+                })
+                .await;
             if consent.dry_run || !is_any {
                 return Ok(());
             }

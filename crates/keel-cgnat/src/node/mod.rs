@@ -39,7 +39,7 @@ use tokio::time::timeout;
 use self::log_host::LogHost;
 pub use self::radius::rehearse as rehearse_radius;
 use crate::admin::{
-    Census, Holds, Location, Notices, Request, Response, Search, ShardCounts, WorstAddresses,
+    Census, Holds, Location, Notices, Request, Response, Search, SessionUpdates, ShardCounts, WorstAddresses,
 };
 use crate::block_log::{
     self, AccountLines, Count, Courier, Files, FindReports, FlowRequest, Host, KeepFlows, LocalDisk, Located,
@@ -62,6 +62,7 @@ struct Services<L> {
     announcer: Option<Announcer>,
     floods: floods::Board,
     radius: Option<radius::Board>,
+    owners: radius::Owners,
     sessions: radius::Sessions,
 }
 
@@ -91,9 +92,11 @@ pub fn start_extension<L: Layout>(
     let its_host = host.clone();
     let announcer = Announcer::start(&config, me.member, move || its_host.plan())?;
     let floods = floods::start::<L>(&config, &host.node);
+    let owners = radius::Owners::new(config.credentials());
     let radius = config.radius.as_ref().zip(log.as_ref());
-    let radius =
-        radius.map(|(settings, files)| radius::start(&config, settings, files, host.clone())).transpose()?;
+    let radius = radius
+        .map(|(settings, files)| radius::start(&config, settings, files, host.clone(), &owners))
+        .transpose()?;
     let sessions = radius::Sessions::default();
     Ok(Arc::new(Services {
         host,
@@ -105,6 +108,7 @@ pub fn start_extension<L: Layout>(
         announcer,
         floods,
         radius,
+        owners,
         sessions,
     }))
 }
@@ -116,7 +120,7 @@ impl<L: Layout> Extension for Services<L> {
 
     fn handle_entry(&self, shard: ShardId, entry: &Entry) {
         self.announcer.iter().for_each(|announcer| announcer.adopt(shard, entry));
-        self.radius.iter().for_each(|radius| radius.adopt(shard, entry));
+        self.owners.adopt(shard, entry);
     }
 
     fn handle_datagram(&self, from: Member, datagram: &[u8]) {
@@ -167,8 +171,12 @@ impl<L: Layout> Extension for Services<L> {
             }
             if let Some(notices) = request.open() {
                 return Some(Envelope::reply::<Notices>(
-                    &self.sessions.handle::<L>(&self.host.node, notices).await,
+                    &self.sessions.handle(&self.host, &self.owners, notices).await,
                 ));
+            }
+            if let Some(SessionUpdates(updates)) = request.open() {
+                let outcomes = radius::store_sessions::<L>(&self.host.node, updates).await;
+                return Some(Envelope::reply::<SessionUpdates>(&outcomes));
             }
             if let Some(WorstAddresses(most)) = request.open() {
                 return Some(Envelope::reply::<WorstAddresses>(&self.floods.report(most.into())));

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use ipnet::IpNet;
 use keel_functions::{Flow, Narrow, Plan, Protocol, Realm, Wide};
 use keel_node::function::Selection;
+use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
@@ -43,8 +44,8 @@ impl Filter {
         Some(Self { forbidden: *forbidden, forwards: rest == [1], ..filter })
     }
 
-    /// Whether the flow is to be listed.
-    pub fn admits(&self, plan: &Plan, flow: &Flow<Wide>) -> bool {
+    /// Whether a flow of this `shard` is to be listed.
+    pub fn admits(&self, plan: &Plan, shard: ShardId, flow: &Flow<Wide>) -> bool {
         let is = |end: SocketAddr| {
             move |(address, port): (IpAddr, Option<u16>)| {
                 address == end.ip() && port.is_none_or(|port| port == end.port())
@@ -61,7 +62,7 @@ impl Filter {
             && self.subscriber.is_none_or(has_inside)
             && self.external.is_none_or(is(flow.listed_ends()[1]))
             && self.remote.is_none_or(|remote| flow.is_flow() && is(flow.remote())(remote))
-            && (!self.forbidden || flow.is_flow() && plan.forbids(flow))
+            && (!self.forbidden || (flow.is_flow() || flow.is_lease()) && plan.forbids(shard, flow))
             && self.protocol.is_none_or(|protocol| protocol == flow.protocol())
     }
 }

@@ -13,9 +13,9 @@ impl Records for NodePlan {
         let filter = Filter::of(selection)?;
         // The rules may forbid a former connection of a flow, though they allow the one that it shows.
         let unjudged = Filter { forbidden: filter.forbidden && !to_end, ..filter.clone() };
-        Some(Box::new(move |record| {
+        Some(Box::new(move |shard, record| {
             read(record).is_some_and(|flow| {
-                if flow.has_former() { &unjudged } else { &filter }.admits(&self.plan, &flow)
+                if flow.has_former() { &unjudged } else { &filter }.admits(&self.plan, shard, &flow)
             })
         }))
     }

@@ -18,7 +18,7 @@ use crate::{DropReason, Filtering, Flow, Layout, Occupancy, State, SubscriberId,
 impl<L: Layout> Middlebox<L> {
     /// Rules that are known to have been replaced let nothing new through. The sender is not told, so that it tries again.
     #[inline]
-    pub(super) fn check_policy(&self) -> Result<(), DropReason> {
+    pub(crate) fn check_policy(&self) -> Result<(), DropReason> {
         if self.plan.policy().version < self.required_policy { Err(DropReason::OldPolicy) } else { Ok(()) }
     }
 

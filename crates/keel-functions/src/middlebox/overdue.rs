@@ -35,7 +35,7 @@ impl<L: Layout> Middlebox<L> {
         let least = if self.has_outdated_port(state, &flow) { Vitality::Owed } else { Vitality::Asleep };
         !flow.is_resting()
             && self.vitality(state, flow) >= least
-            && !self.plan.forbids(&state.derived().listed(&flow))
+            && !self.plan.forbids(state.shard(), &state.derived().listed(&flow))
             && self.infrastructure.check(flow.inside().address(), flow.remote().address()).is_ok()
     }
 

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use keel_packet::{Endpoint, Protocol, ip};
-use keel_state::Side;
+use keel_state::{ShardId, Side};
 
 use super::Plan;
 use crate::{DropReason, Flow, Layout, Realm};
@@ -32,28 +32,22 @@ impl Plan {
         self.judge(opening, on_hit)
     }
 
-    /// Whether a flow could not open now as it is. It must be as its shard [lists](crate::Occupancy::listed) it. Of a flow with
-    /// several TCP connections, this judges the one that has the record.
-    pub fn forbids<L: Layout>(&self, flow: &Flow<L>) -> bool {
+    /// Whether a flow could not open now as it is. It must be as its `shard` [lists](crate::Occupancy::listed) it. Of a flow with
+    /// several TCP connections, this judges the one that has the record. A lease is forbidden only in a shard that its subscriber has left.
+    pub fn forbids<L: Layout>(&self, shard: ShardId, flow: &Flow<L>) -> bool {
+        let is_left_behind = self.has_elsewhere(flow.subscriber(), shard);
+        if is_left_behind || flow.is_lease() {
+            return is_left_behind;
+        }
         let (side, protocol) = (flow.client(), flow.protocol());
         let (ends, inviter) = match side {
             Side::Inside => ([flow.inside(), flow.remote()], None),
             Side::Outside => ([flow.remote(), flow.external()], self.inviter_on(flow)),
         };
         !self.has_subscriber_of(flow)
-            || self.has_left_shard_of(flow)
             || flow.nat64().is_some_and(|session| !self.offers_nat64_by(session.prefix))
             || self.check_far_end(side, flow.inside(), flow.remote().address()).is_err()
             || self.admits(side, protocol, ends, inviter, |_| {}).is_err()
-    }
-
-    /// Whether a translated flow's subscriber has since followed a [fixed address](super::ties) to another shard.
-    fn has_left_shard_of<L: Layout>(&self, flow: &Flow<L>) -> bool {
-        let ends = flow.subscriber().ipv4().zip(flow.external().ipv4());
-        ends.is_some_and(|(subscriber, external)| {
-            self.shard_of_external(*external.ip())
-                .is_some_and(|it| it != self.shard_of_subscriber(subscriber))
-        })
     }
 
     /// The inside end of a listed `flow`, if the outside may open a flow on its ports: they are a mapping's, or a forward's that the

@@ -10,7 +10,7 @@ use keel_state::ShardId;
 use super::check::error;
 use super::range_map::RangeMap;
 use super::{Addresses, Plan, SettingsError};
-use crate::AddressRange;
+use crate::{AddressRange, SubscriberId, SubscriberName};
 
 /// Consecutive subscribers on consecutive addresses, `ratio` on each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +69,20 @@ impl Plan {
     #[inline(always)]
     pub(super) fn shard_of_tied(&self, subscriber: Ipv4Addr) -> Option<ShardId> {
         self.nat.as_ref()?.shard_of(&self.sharding, self.ties.address_of(subscriber)?)
+    }
+
+    /// Whether a fixed address or a pin puts a subscriber in another shard than this, or the loss of one has. Only IPv4's have either.
+    pub(crate) fn has_elsewhere(&self, subscriber: SubscriberId, shard: ShardId) -> bool {
+        subscriber.ipv4().is_some_and(|it| self.shard_of_subscriber(it) != shard)
+    }
+
+    /// The shard that has the record of a subscriber's RADIUS session. No record can change shard, so it is the one that the
+    /// subscriber would be in without a fixed address or a pin.
+    pub fn shard_of_session(&self, subscriber: SubscriberName) -> ShardId {
+        match subscriber.id().ipv4() {
+            Some(address) => self.sharding.of_subscriber(address),
+            None => self.sharding.of_prefix(subscriber.id(), subscriber.length()),
+        }
     }
 
     /// A subscriber of both plans that `next` has in another shard, where its packets would not find its flows.

@@ -31,8 +31,9 @@ fn flows_keep_their_verdict_until_they_are_judged_again() {
     );
     let narrower =
         Plan::new(settings(&format!("{pool}subscribers.prefixes = ['100.65.0.0/16']")), SHARDS).unwrap();
-    assert!(rig.records().iter().all(|flow| narrower.forbids(flow)));
-    rig.end_flows(|flow| plan.forbids(flow));
+    let shard = plan.shard_of_subscriber(*CLIENT.ip());
+    assert!(rig.records().iter().all(|flow| narrower.forbids(shard, flow)));
+    rig.end_flows(|flow| plan.forbids(shard, flow));
     assert_eq!(
         [rig.inbound(&udp(mail, for_mail)), rig.inbound(&udp(SERVER, external))],
         [Err(NoFlow), Ok(CLIENT)]
@@ -173,7 +174,7 @@ fn a_flow_is_forbidden_once_its_remote_end_is_a_subscriber() {
     let mut rig = Rig::new("");
     rig.open(CLIENT).unwrap();
     let plan = rig.apply("subscribers.prefixes = ['100.64.0.0/10', '192.0.2.0/24']");
-    assert!(plan.forbids(&rig.records()[0]));
+    assert!(plan.forbids(ShardId(0), &rig.records()[0]));
 }
 
 #[test]

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_functions::{
-    DropReason, Explanation, Flow, Layout, Middlebox, Narrow, Occupancy, Plan, Policy, Settings,
+    DropReason, Explanation, Flow, FormerFlows, Layout, Middlebox, Narrow, Obstacle, Occupancy, Plan, Policy,
+    SessionReport, Settings, SubscriberName,
 };
 use keel_packet::tcp::Kind;
 use keel_packet::{Headers, Transport};
@@ -171,12 +172,41 @@ impl<L: Layout> Rig<L> {
             let store = self.pair.owner().store(shard).unwrap();
             let listed =
                 Vec::from_iter(store.records_from(Slot(0)).map(|(_, it)| store.derived().listed(it)));
-            for flow in listed.iter().filter(|it| it.is_flow() && (it.has_former() || plan.forbids(it))) {
+            let is_chosen = |it: &&Flow<L>| {
+                it.is_flow() && it.has_former() || (it.is_flow() || it.is_lease()) && plan.forbids(shard, it)
+            };
+            for flow in listed.iter().filter(is_chosen) {
                 self.pair
                     .transact(shard, |it, state| ended += usize::from(it.end_forbidden(state, &plan, flow)));
             }
         }
         ended
+    }
+
+    /// Takes an accounting message, as the owners of its subscriber's flows and of its session do.
+    pub fn account(&mut self, subscriber: SubscriberName, report: SessionReport) -> Result<(), Obstacle> {
+        let plan = self.pair.owner().function().plan().clone();
+        let (shard, mut ended) = (plan.shard_of_inside(subscriber.network().addr()).unwrap(), None);
+        self.pair.transact(shard, |function, state| {
+            ended = (!function.has_flows_of(state, subscriber.id()).unwrap()).then_some(FormerFlows::All);
+        });
+        let offer = |rig: &mut Self, ended| {
+            let mut outcome = None;
+            rig.pair.transact(plan.shard_of_session(subscriber), |function, state| {
+                outcome = Some(function.note_session(state, subscriber, &[report], ended));
+            });
+            outcome.unwrap()
+        };
+        let former = match offer(self, ended) {
+            Err(Obstacle::Flows(former)) => former,
+            outcome => return outcome,
+        };
+        let records = self.pair.owner().store(shard).unwrap().records_from(Slot(0)).map(|(_, it)| *it);
+        let is_theirs = |it: &Flow<L>| (it.is_flow() || it.is_lease()) && it.subscriber() == subscriber.id();
+        for flow in Vec::from_iter(records.filter(is_theirs)) {
+            self.pair.transact(shard, |function, state| _ = function.end_former(state, former, &flow));
+        }
+        offer(self, Some(former))
     }
 
     /// Brings the runs in the log into line with the policy, as the node does by itself.

@@ -2,8 +2,9 @@
 
 use std::net::SocketAddrV4;
 
+use keel_functions::FormerFlows::{All, SilentSince};
 use keel_functions::SessionEvent::{Interim, Start, Stop};
-use keel_functions::{Flow, Handover, Obstacle, SessionEvent, SessionReport, SubscriberId};
+use keel_functions::{DropReason, Flow, Obstacle, SessionEvent, SessionReport, SubscriberName};
 use keel_state::ShardId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -18,7 +19,7 @@ const ROOM: &str = "subscribers.max_sessions = 10\ntimeouts.udp_s = 7000";
 struct Line {
     rig: Rig,
     now_s: i64,
-    subscriber: SubscriberId,
+    subscriber: SubscriberName,
 }
 
 impl Line {
@@ -54,39 +55,14 @@ impl Line {
         SessionReport { age_s: Some(age_s), ..self.bare(customer, event) }
     }
 
-    fn offer(&mut self, report: SessionReport, done: Option<&Handover>) -> Result<(), Obstacle> {
-        let (mut outcome, subscriber, now_ms) = (None, self.subscriber, self.now_ms());
-        self.rig.pair.transact(ShardId(0), |function, state| {
-            function.set_calendar(now_ms as u64);
-            outcome = Some(function.note_session(state, subscriber, &[report], done));
-        });
-        outcome.unwrap()
+    fn offer(&mut self, report: SessionReport) -> Result<(), Obstacle> {
+        let came_ms = self.now_ms();
+        self.rig.pair.functions_mut().for_each(|it| it.set_calendar(came_ms as u64));
+        self.rig.account(self.subscriber, SessionReport { came_ms, ..report })
     }
 
-    fn walk(&mut self, handover: &Handover) {
-        let subscriber = self.subscriber;
-        for flow in self
-            .rig
-            .records()
-            .iter()
-            .filter(|it| (it.is_flow() || it.is_lease()) && it.subscriber() == subscriber)
-        {
-            self.rig
-                .pair
-                .transact(ShardId(0), |function, state| _ = function.end_former(state, handover, flow));
-        }
-    }
-
-    /// As a node does.
     fn take(&mut self, report: SessionReport) {
-        let report = SessionReport { came_ms: self.now_ms(), ..report };
-        match self.offer(report, None) {
-            Err(Obstacle::Flows(handover)) => {
-                self.walk(&handover);
-                self.offer(report, Some(&handover)).unwrap();
-            }
-            outcome => outcome.unwrap(),
-        }
+        self.offer(report).unwrap();
     }
 
     fn hear(&mut self, customer: u32, event: SessionEvent) {
@@ -227,17 +203,87 @@ fn a_stamp_from_the_future_holds_up_no_later_session() {
 }
 
 #[test]
-fn a_walk_that_another_report_has_overtaken_ends_nothing() {
+fn a_report_is_not_stored_while_it_ends_more_flows_than_have_ended() {
     let mut line = Line::new(ROOM);
     line.hear(1, Start);
+    let (stop, subscriber) = (line.bare(1, Stop), line.subscriber);
+    for (ended, is_stored) in [(None, false), (Some(SilentSince(i64::MAX)), false), (Some(All), true)] {
+        line.rig.pair.transact(ShardId(0), |function, state| {
+            assert_eq!(function.note_session(state, subscriber, &[stop], ended).is_ok(), is_stored);
+        });
+    }
+}
+
+impl Line {
+    /// One of three shards, each with one address.
+    fn movable() -> Self {
+        Self { rig: Rig::sharded(3, &Self::settings(None)), ..Self::new(ROOM) }
+    }
+
+    fn settings(fixed_address: Option<u8>) -> String {
+        let entry =
+            fixed_address.map(|it| format!("{{ external = '198.18.0.{it}', inside = '{}' }}", CLIENT.ip()));
+        let pool = "nat.pool = ['198.18.0.0-198.18.0.5']\nnat.bypass = [{ destination = '203.0.113.0/24' }]";
+        format!("{ROOM}\n{}{pool}\nnat.one_to_one = [{}]", pcp::ON, entry.unwrap_or_default())
+    }
+
+    /// Gives it an address so many shards after its usual one, or none. Returns the shard that it has left.
+    fn move_by(&mut self, shards: u8) -> ShardId {
+        let running = self.rig.pair.owner().function().plan().clone();
+        let usual = running.shard_of_session(self.subscriber).0 as u8;
+        let plan = self.rig.apply(&Self::settings((shards > 0).then_some((usual + shards) % 3 * 2)));
+        self.rig.pair.functions_mut().for_each(|it| it.set_plan(plan.clone()));
+        assert_eq!(running.moved_subscriber(&plan), Some(*CLIENT.ip()));
+        self.rig.rejudge();
+        running.shard_of_subscriber(*CLIENT.ip())
+    }
+}
+
+#[test]
+fn a_session_holds_wherever_fixed_addresses_take_its_subscriber() {
+    let mut line = Line::movable();
+    line.hear(1, Start);
+    for (customer, shards) in (2..).zip([1, 2, 0, 2, 1, 0]) {
+        line.move_by(shards);
+        line.open(customer - 1);
+        line.move_away();
+        (1..customer - 1).rev().take(4).for_each(|earlier| line.hear(earlier, Stop));
+        assert_eq!(line.live(), [customer - 1]);
+        line.hear(customer, Start);
+        assert_eq!(line.live(), [0; 0]);
+        line.wait(5);
+    }
+}
+
+#[test]
+fn a_subscriber_leaves_nothing_in_its_old_shard_for_the_next_customer() {
+    let mut line = Line::movable();
+    let (bypassed, subscriber) = ("203.0.113.1:70".parse().unwrap(), line.subscriber.id());
+    assert_eq!(line.rig.outbound(&wire::udp(CLIENT, bypassed)), Ok(CLIENT));
+    let (mapped, _) = pcp::granted(&mut line.rig, &pcp::map(CLIENT, 0, 7000)).unwrap();
+    let left = line.move_by(1);
+    // A node whose policy is older may still send a report there.
+    line.rig
+        .pair
+        .transact(left, |function, state| assert_eq!(function.has_flows_of(state, subscriber), None));
+    line.hear(1, Stop);
+    line.move_by(0);
+    let packets = [wire::udp(bypassed, CLIENT), wire::udp(wire::SERVER, mapped)];
+    assert_eq!(packets.map(|it| line.rig.inbound(&it)), [Err(DropReason::Rule), Err(DropReason::NoFlow)]);
+}
+
+#[test]
+fn an_open_session_is_kept_while_its_flows_are_in_another_shard() {
+    let mut line = Line::movable();
+    line.move_by(1);
+    line.hear(1, Start);
+    (0..15).for_each(|_| line.wait(86_400));
     line.open(1);
-    let stop = line.bare(1, Stop);
-    let Err(Obstacle::Flows(slow)) = line.offer(stop, None) else { panic!("it has a flow to end") };
     line.hear(2, Start);
-    line.open(2);
-    line.walk(&slow);
-    line.offer(stop, Some(&slow)).unwrap();
-    assert_eq!(line.live(), [2]);
+    assert_eq!(line.live(), [0; 0]);
+    line.hear(2, Stop);
+    line.wait(86_500);
+    assert!(!line.rig.records().iter().any(Flow::is_session));
 }
 
 /// A BNG that dates its messages, behind a network that loses, repeats and delays them at will.
@@ -279,7 +325,7 @@ fn sessions_and_flows_each_have_their_own_room() {
         }
         for n in 1..=11 {
             line.subscriber = (*wire::subscriber(n, 0).ip()).into();
-            assert_eq!(line.offer(line.bare(n, Start), None).is_ok(), n <= 10);
+            assert_eq!(line.offer(line.bare(n, Start)).is_ok(), n <= 10);
         }
         assert_eq!(fill(&mut line.rig), without);
     }

@@ -159,7 +159,7 @@ fn run(seed: u64, format: Format) -> usize {
                     it.rig.rejudge();
                     let is_live = |flow: &&Flow| flow.is_flow() && flow.has_former();
                     let occupancy = it.rig.pair.owner().store(ShardId(0)).unwrap().derived();
-                    let is_forbidden = |flow: &Flow| plan.forbids(&occupancy.listed(flow));
+                    let is_forbidden = |flow: &Flow| plan.forbids(ShardId(0), &occupancy.listed(flow));
                     assert!(!it.rig.records().iter().filter(is_live).any(is_forbidden));
                 }
             }

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keel_functions::{
-    BlockEvent, Explanation, Flow, FlowEvent, ForwardedPort, LogEntry, Note, Obstacle, Occupancy, OpenedFlow,
-    Plan, Policy, Realm, SessionEvent, SessionReport, Settings, Sinks, Wide,
+    BlockEvent, Explanation, Flow, FlowEvent, ForwardedPort, LogEntry, Note, Occupancy, OpenedFlow, Plan,
+    Policy, Realm, SessionEvent, SessionReport, Settings, Sinks, Wide,
 };
 use keel_state::testing::table_of;
 use keel_state::{Cut, Format, HashKey, ShardId, Side, Sizing, Slot, Store, Stores, TableSize};
@@ -261,21 +261,11 @@ impl Cluster {
         self.rig.end_flows(|it| chosen.contains(&listed(it).0));
     }
 
-    pub fn shard_with(&self, ends: Ends) -> ShardId {
-        self.shards().find(|&shard| self.flows_in(shard).any(|it| listed(it).0 == ends)).unwrap()
-    }
-
-    /// Takes an accounting message about the subscriber of a flow, as its owner does.
+    /// Takes an accounting message about the subscriber of a flow.
     pub fn account(&mut self, ends: Ends, event: SessionEvent, customer: u32) {
-        let all =
-            Vec::from_iter(self.shards().flat_map(|shard| self.flows_in(shard).map(move |it| (shard, *it))));
-        let (shard, subscriber) = all
-            .iter()
-            .find(|(_, it)| listed(it).0 == ends)
-            .map(|(shard, it)| (*shard, it.subscriber()))
-            .unwrap();
-        let (time_ms, age_s) = (CALENDAR_MS as i64 + (self.now() * 1000.0) as i64, Some(0));
-        let reports = [SessionReport {
+        let flow = self.shards().flat_map(|shard| self.flows_in(shard)).find(|it| listed(it).0 == ends);
+        let time_ms = CALENDAR_MS as i64 + (self.now() * 1000.0) as i64;
+        let report = SessionReport {
             event,
             session: customer,
             account: customer,
@@ -283,21 +273,9 @@ impl Cluster {
             came_ms: time_ms,
             is_dated: false,
             stamp_s: None,
-            age_s,
-        }];
-        let mut outcome = Ok(());
-        self.rig
-            .pair
-            .transact(shard, |it, state| outcome = it.note_session(state, subscriber, &reports, None));
-        if let Err(Obstacle::Flows(handover)) = outcome {
-            for (_, flow) in all.iter().filter(|(_, it)| it.subscriber() == subscriber) {
-                self.rig.pair.transact(shard, |it, state| _ = it.end_former(state, &handover, flow));
-            }
-            self.rig.pair.transact(shard, |it, state| {
-                outcome = it.note_session(state, subscriber, &reports, Some(&handover))
-            });
-        }
-        outcome.unwrap();
+            age_s: Some(0),
+        };
+        self.rig.account(flow.unwrap().subscriber_name(), report).unwrap();
     }
 
     /// The flows that may have to make room for callers after a flood.

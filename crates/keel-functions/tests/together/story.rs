@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV4};
 
 use keel_functions::{DropReason, Forward, Outcome, Protocol, Realm, SessionEvent};
+use keel_state::Format;
 use keel_state::Side::{self, Inside, Outside};
-use keel_state::{Format, ShardId};
 use rand::prelude::*;
 
 use crate::cluster::Cluster;
@@ -60,9 +60,8 @@ pub struct Story {
     protocols: Vec<Protocol>,
     favourite_keys: Vec<String>,
     connections: u32,
-    /// Each subscriber's last customer, and whether its session is open. They are kept by shard because of an open bug:
-    /// journal/bugs/a-session-stays-in-its-old-shard.md.
-    customers: BTreeMap<(String, ShardId), (u32, bool)>,
+    /// Each subscriber's last customer, and whether its session is open.
+    customers: BTreeMap<String, (u32, bool)>,
 }
 
 impl Story {
@@ -510,10 +509,7 @@ impl Story {
     /// A BNG reports on a subscriber that has a flow. It has lost some Stops, and repeats others.
     fn account(&mut self) {
         let Some(flow) = self.judge.live().choose(&mut self.random).cloned() else { return };
-        // A shorter prefix has the record of the longer one that begins at the same address.
-        let name =
-            (flow.subscriber.split('/').next().unwrap().to_owned(), self.cluster.shard_with(flow.ends));
-        let (last, is_open) = self.customers.get(&name).copied().unwrap_or((0, false));
+        let (last, is_open) = self.customers.get(&flow.subscriber).copied().unwrap_or((0, false));
         let (event, customer, occasion) = match self.random.random_range(0..3) {
             0 if last > 1 => (SessionEvent::Stop, last - 1, "a repeated Stop"),
             1 if is_open => (SessionEvent::Stop, last, "a Stop ends flows"),
@@ -522,7 +518,7 @@ impl Story {
         self.note(occasion);
         self.cluster.account(flow.ends, event, customer);
         if customer >= last {
-            self.customers.insert(name, (customer, event == SessionEvent::Start));
+            self.customers.insert(flow.subscriber.clone(), (customer, event == SessionEvent::Start));
         }
         if customer >= last && is_open {
             let theirs =
@@ -555,8 +551,6 @@ impl Story {
         let moved = self.cluster.moved_by(steps.last().unwrap(), hosts);
         if !moved.is_empty() {
             self.note("a subscriber follows its address");
-            // Those that are not translated only expire.
-            self.kill(|it| moved.contains(&it.subscriber) && it.port == Port::Untranslated);
         }
         for key in changed {
             self.say(format_args!("keel apply: {key} = {}", draft.get(&key)));

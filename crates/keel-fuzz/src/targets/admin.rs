@@ -15,7 +15,7 @@ pub fn run(input: &[u8]) {
     let mut pair = middlebox::pair(&BOTH, 1);
     pair.send(Side::Inside, &middlebox::udp(CLIENT));
     if let Some(store) = pair.owner().store(shard) {
-        black_box(store.records_from(from).filter(|(_, flow)| filter.admits(&BOTH, flow)).count());
+        black_box(store.records_from(from).filter(|(_, flow)| filter.admits(&BOTH, shard, flow)).count());
     }
 }
 

@@ -31,17 +31,14 @@ pub fn run(input: &[u8]) {
         }
         for (subscriber, report) in keel_cgnat::rehearse_radius(&PLAN, datagram, now_ms) {
             let before = middlebox::records(&pair);
-            let is_theirs = |it: &&Flow<Wide>| it.is_flow() && it.subscriber() == subscriber;
+            let is_theirs = |it: &&Flow<Wide>| it.is_flow() && it.subscriber() == subscriber.id();
             pair.transact(ShardId(0), |function, state| {
                 function.set_calendar(now_ms);
-                if let Err(Obstacle::Flows(handover)) =
+                if let Err(Obstacle::Flows(former)) =
                     function.note_session(state, subscriber, &[report], None)
                 {
-                    before
-                        .iter()
-                        .filter(is_theirs)
-                        .for_each(|it| _ = function.end_former(state, &handover, it));
-                    let stored = function.note_session(state, subscriber, &[report], Some(&handover));
+                    before.iter().filter(is_theirs).for_each(|it| _ = function.end_former(state, former, it));
+                    let stored = function.note_session(state, subscriber, &[report], Some(former));
                     assert!(stored.is_ok(), "its flows have ended, and it is not stored");
                 }
             });

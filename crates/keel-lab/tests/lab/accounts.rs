@@ -13,6 +13,7 @@ use keel_lab::cluster::{Wire, node_name};
 use keel_lab::system::{command, run, wait};
 use serde_json::Value;
 
+use crate::apply::apply;
 use crate::collectors::Running;
 use crate::support::collector::{COLLECTOR, Collector};
 use crate::support::prometheus::scrape;
@@ -175,6 +176,61 @@ fn sessions_outlast_the_nodes_that_heard_of_them() -> Result<()> {
     tell("Stop", "f", 3, ",Acct-Session-Time=0")?;
     let verdicts = [of_b.expect_alive(), expect_ended(&of_c), expect_ended(&of_f)];
     ensure!(verdicts.iter().all(Result::is_ok), "{verdicts:#?}");
+    Ok(())
+}
+
+/// One subscriber has a late Stop of the customer before, and the other a Start whose Stop is lost.
+#[test]
+fn sessions_outlast_the_moves_that_fixed_addresses_make_and_a_kill() -> Result<()> {
+    // Without the rule, a 1:1 address would let the far end open an ended flow again.
+    let settings =
+        ["nat.bypass=[{destination='198.19.0.9'}]", "firewall.rules=[{action='drop', direction='in'}]"];
+    let lab = lab(spec(4, &settings)?)?;
+    let tell = |node, status, account: &str, host: u8| {
+        report(&lab, node, status, account, &format!("Framed-IP-Address=100.64.0.{host}"))
+    };
+    let open = |host, port| UdpFlow::open(&lab, subscriber(host, port), server(host, port));
+    let ended = |flow: &UdpFlow| expect_blocked(&flow.server, flow.external, &flow.client);
+    let shard_of = |host| -> Result<Value> {
+        Ok(lab.keel(&["subscriber", &format!("100.64.0.{host}"), "--json"])?.parse::<Value>()?["shard"]
+            .take())
+    };
+    let give = |hosts: &[u8]| {
+        let entry = |(at, host)| format!("{{external='198.18.9.{at}', inside='100.64.0.{host}'}}");
+        let entries = Vec::from_iter(hosts.iter().enumerate().map(entry)).join(",");
+        let settings = [
+            "nat.pools=[{name='static', addresses=['198.18.9.0/31']}]",
+            &format!("nat.one_to_one=[{entries}]"),
+        ];
+        wait::until("the addresses to change hands", || apply(&lab, &settings, "--yes --rejudge"))
+    };
+    // New addresses go to their first subscribers' shards, and stay there.
+    give(&[5, 6])?;
+    for (status, account, host) in
+        [("Start", "a", 1), ("Stop", "a", 1), ("Start", "b", 1), ("Start", "c0", 2)]
+    {
+        tell(0, status, account, host)?;
+    }
+    for (round, hosts) in [&[1, 2][..], &[2, 1], &[]].into_iter().enumerate() {
+        let (before, port) = ([shard_of(1)?, shard_of(2)?], 5000 + 1000 * round as u16);
+        let _untranslated = UdpFlow::open(&lab, subscriber(1, port + 100), server(9, port))?;
+        give(hosts)?;
+        lab.refresh_files()?;
+        ensure!(before[0] != shard_of(1)? && before[1] != shard_of(2)?, "they have not both moved");
+        let left_behind = lab.keel(&["flows", "--remote", "198.19.0.9"])?.contains("100.64.0.1:");
+        let (of_b, of_c) = (open(1, port)?, open(2, port)?);
+        let victim = lab.owner_of(if round == 1 { of_b.inside } else { of_c.inside })?;
+        lab.kill_and_wait(victim)?;
+        tell((victim + 1) % 4, "Stop", "a", 1)?;
+        tell((victim + 2) % 4, "Start", &format!("c{}", round + 1), 2)?;
+        let verdicts = [of_b.expect_alive(), ended(&of_c)];
+        ensure!(
+            verdicts.iter().all(Result::is_ok) && !left_behind,
+            "round {round}: {verdicts:#?}, {left_behind}"
+        );
+        lab.cluster().restart(victim)?;
+        lab.expect_no_warning()?;
+    }
     Ok(())
 }
 

@@ -135,11 +135,11 @@ pub async fn show_count(
     shards: impl Fn(ShardId) -> bool,
     selection: &Selection,
     plan: &dyn Plan,
-    is_meant: impl Fn(&[u8]) -> bool,
+    is_meant: impl Fn(ShardId, &[u8]) -> bool,
 ) -> bool {
     let (mut flows, mut subscribers) = (0_usize, HashSet::<u128>::new());
-    let count = |FoundRecord { record, .. }: FoundRecord<'_>| {
-        if is_meant(record) {
+    let count = |FoundRecord { record, shard, .. }: FoundRecord<'_>| {
+        if is_meant(shard, record) {
             flows += 1;
             subscribers.extend(plan.subscriber_of(record));
         }

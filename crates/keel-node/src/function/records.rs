@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
 /// The flows to list or to end. A flow must match every part.
@@ -18,8 +19,8 @@ pub struct Selection {
     pub last_policy: Option<u64>,
 }
 
-/// Says of a record's bytes whether it is meant.
-pub type Chooser<'a> = Box<dyn Fn(&[u8]) -> bool + Send + Sync + 'a>;
+/// Says of a record, by its shard and its bytes, whether it is meant.
+pub type Chooser<'a> = Box<dyn Fn(ShardId, &[u8]) -> bool + Send + Sync + 'a>;
 
 /// How a plan reads its function's records, away from the workers.
 pub trait Records {

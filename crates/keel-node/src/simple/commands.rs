@@ -86,7 +86,7 @@ impl Flows {
         // This also shows that the cluster runs this function, and will read the filter as it is meant.
         let plan = client.plan(config).await?;
         if !consent.yes
-            && (!records::show_count(&client, |_| true, &selection, &*plan, |_| true).await
+            && (!records::show_count(&client, |_| true, &selection, &*plan, |_, _| true).await
                 || consent.dry_run)
         {
             return Ok(());

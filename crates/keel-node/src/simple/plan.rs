@@ -144,7 +144,7 @@ impl<F: Function> Records for SimplePlan<F> {
             if filter.is_empty() { Vec::new() } else { postcard::from_bytes(filter).ok()? };
         let by_name = |(name, wanted)| Some((F::COLUMNS.iter().find(|column| column.0 == name)?.1, wanted));
         let conditions: Vec<(_, String)> = conditions.into_iter().map(by_name).collect::<Option<_>>()?;
-        Some(Box::new(move |record| {
+        Some(Box::new(move |_, record| {
             F::Record::read_from_bytes(record).is_ok_and(|record| {
                 (!forbidden || F::forbids(&self.settings, &record))
                     && conditions.iter().all(|(value, wanted)| matches(&text(&value(&record)), wanted))

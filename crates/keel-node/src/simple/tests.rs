@@ -203,7 +203,7 @@ fn a_record_is_chosen_by_whole_values_or_by_an_address_alone() {
             forbidden,
             ..Selection::default()
         };
-        Some(plan.chooser(&selection, false)?(record.as_bytes()))
+        Some(plan.chooser(&selection, false)?(keel_state::ShardId(0), record.as_bytes()))
     };
     assert_eq!(is_chosen(&[("packets", "1"), ("host", "192.0.2.10")], false), Some(true));
     assert_eq!(is_chosen(&[("host", "192.0.2.10:80")], false), Some(true));

@@ -1,4 +1,4 @@
-//! What the accounting server needs from the rest of the node, and what it tells the operator.
+//! What the accounting server tells the operator.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use keel_functions::SubscriberName;
 use keel_node::function::{FunctionStatus, LabelledGauge};
-use keel_state::{Entry, Member, ShardId};
 use strum::{IntoStaticStr, VariantArray};
 
 /// A trouble is warned of until it has not come up for so long.
@@ -32,21 +31,12 @@ pub(in crate::node) struct Board(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    owners: BTreeMap<ShardId, Member>,
     counts: BTreeMap<Outcome, u64>,
     /// The last of each kind.
     troubles: BTreeMap<Outcome, (Instant, String)>,
 }
 
 impl Board {
-    pub fn adopt(&self, shard: ShardId, entry: &Entry) {
-        self.state().owners.insert(shard, entry.owner);
-    }
-
-    pub(super) fn owners(&self) -> BTreeMap<ShardId, Member> {
-        self.state().owners.clone()
-    }
-
     pub(super) fn count(&self, outcome: Outcome, datagrams: usize) {
         *self.state().counts.entry(outcome).or_default() += datagrams as u64;
     }

@@ -1,31 +1,27 @@
 //! Takes batches of accounting messages to two disks and to their subscribers' shards, and only then answers them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
-use keel_functions::{Plan, Realm, SessionEvent, SessionReport, SubscriberName};
-use keel_node::admin::Credentials;
-use keel_state::{Member, ShardId};
+use keel_functions::{Obstacle, Plan, Realm, SessionEvent, SessionReport, SubscriberName};
+use keel_state::ShardId;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc::Receiver;
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use twox_hash::XxHash3_64;
 
 use super::board::{Board, Outcome};
-use crate::admin::{Notice, Notices, Unsettled};
-use crate::block_log::{Contacts, FlowHost, Keeper, Report, Status, ask};
+use super::owners::Owners;
+use crate::admin::{Notice, Notices};
+use crate::block_log::{FlowHost, Keeper, Report, Status};
 
 /// Messages in one batch.
 const BATCH: usize = 4096;
 /// Each batch costs some syncs and connections, so messages gather for so long first.
 const GATHER: Duration = Duration::from_millis(10);
-/// For a node to answer. It is given up sooner if it drops out of contact.
-const PATIENCE: Duration = Duration::from_secs(5);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A prefix of more subscribers than this ends the flows of only so many.
 pub(super) const MOST_SUBSCRIBERS: usize = 256;
 
@@ -41,7 +37,7 @@ pub(super) struct Pending {
 pub(super) struct Lane<H> {
     pub host: H,
     pub keeper: Keeper,
-    pub credentials: Credentials,
+    pub owners: Owners,
     pub board: Board,
 }
 
@@ -81,73 +77,23 @@ impl<H: FlowHost> Lane<H> {
                 it.reports.iter().flat_map(|report| notices(&plan, report, it.came_ms, it.says_delay)),
             )
         };
-        let (notices, owners) = (Vec::from_iter(messages.iter().map(of_message)), self.board.owners());
-        let teller = Teller { host: &self.host, credentials: &self.credentials, contacts: &contacts, owners };
+        let notices = Vec::from_iter(messages.iter().map(of_message));
         let storing = self.keeper.store(messages.iter().flat_map(|it| &it.reports), &contacts);
-        let (stored, unsettled) = tokio::join!(storing, teller.tell(notices.concat()));
+        let telling = notices.iter().flatten().map(|&it| (it.shard, it)).collect();
+        let (stored, outcomes) = tokio::join!(storing, self.owners.tell(&self.host, telling, Notices));
         stored.context("they do not reach two disks")?;
-        let is_done = |(_, notices): &(_, Vec<Notice>)| !notices.iter().any(|it| unsettled.has(it));
-        batch.extend(messages.into_iter().zip(notices).filter(is_done).map(|(message, _)| message));
+        let outcomes = BTreeMap::from_iter(outcomes);
+        let is_stored = |it: &Notice| matches!(outcomes.get(&it.subscriber), Some(None));
+        let is_done = |(_, notices): &(_, &Vec<Notice>)| notices.iter().all(is_stored);
+        batch.extend(messages.into_iter().zip(&notices).filter(is_done).map(|(message, _)| message));
         ensure!(
-            unsettled.without_room.is_empty(),
+            !outcomes.values().any(|it| matches!(it, Some(Obstacle::NoRoom))),
             "a shard has no room for more sessions; raise `subscribers.max_sessions`"
         );
-        ensure!(
-            unsettled.shards.is_empty(),
-            "the owners of {} shards cannot be told",
-            unsettled.shards.len()
-        );
+        let shards =
+            BTreeSet::from_iter(notices.iter().flatten().filter(|it| !is_stored(it)).map(|it| it.shard));
+        ensure!(shards.is_empty(), "the sessions of {} shards' subscribers cannot be stored", shards.len());
         Ok(())
-    }
-}
-
-struct Teller<'a, H> {
-    host: &'a H,
-    credentials: &'a Credentials,
-    contacts: &'a Contacts,
-    owners: BTreeMap<ShardId, Member>,
-}
-
-impl<H: FlowHost> Teller<'_, H> {
-    /// Tells each shard's owner.
-    async fn tell(&self, notices: Vec<Notice>) -> Unsettled {
-        let (mut by_node, mut unsettled) = (BTreeMap::<_, Vec<_>>::new(), Unsettled::default());
-        for notice in notices {
-            match self.owners.get(&notice.shard) {
-                Some(&owner) => by_node.entry(owner).or_default().push(notice),
-                None => drop(unsettled.shards.insert(notice.shard)),
-            }
-        }
-        let mut asking = JoinSet::new();
-        for node in self.contacts.present.iter().chain([&self.contacts.me]).cloned() {
-            let Some(notices) = by_node.get(&node.member).cloned() else { continue };
-            let credentials = self.credentials.clone();
-            asking.spawn(async move {
-                let answer = timeout(PATIENCE, ask(&node, &credentials, &Notices(notices))).await;
-                Some((node.member, answer.ok()?.ok()?))
-            });
-        }
-        // A node that has died would hold up every message for as long as it is waited for.
-        while self.is_any_present(by_node.keys()).await {
-            match timeout(LOOK_EVERY, asking.join_next()).await {
-                Ok(Some(Ok(Some((node, Unsettled { shards, without_room }))))) => {
-                    by_node.remove(&node);
-                    unsettled.shards.extend(shards);
-                    unsettled.without_room.extend(without_room);
-                }
-                Ok(None) => break,
-                _ => {}
-            }
-        }
-        unsettled.shards.extend(by_node.into_values().flatten().map(|it| it.shard));
-        unsettled
-    }
-
-    async fn is_any_present(&self, mut runs: impl ExactSizeIterator<Item = &Member>) -> bool {
-        let is_in = |it: Contacts| {
-            runs.any(|&run| it.me.member == run || it.present.iter().any(|it| it.member == run))
-        };
-        self.host.contacts().await.is_none_or(is_in)
     }
 }
 

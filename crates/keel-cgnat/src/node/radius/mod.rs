@@ -1,15 +1,17 @@
 //! The RADIUS accounting server, from which the log learns the account behind each inside address.
 
 mod board;
+mod claims;
 mod lane;
 mod message;
+mod owners;
 mod sessions;
 
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
-use keel_functions::{Plan, SessionReport, SubscriberId};
+use keel_functions::{Plan, SessionReport, SubscriberName};
 use socket2::SockRef;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc::{self, Sender};
@@ -18,7 +20,8 @@ pub(super) use self::board::Board;
 use self::board::Outcome;
 use self::lane::{Lane, Pending};
 use self::message::{Fault, LONGEST, Request};
-pub(super) use self::sessions::Sessions;
+pub(super) use self::owners::Owners;
+pub(super) use self::sessions::{Sessions, store as store_sessions};
 use crate::block_log::{Files, FlowHost, Keeper, Report, Status, runtime, timestamp};
 use crate::config::{Config, Radius};
 use crate::process::{calendar_ms, spawn};
@@ -43,7 +46,13 @@ struct Server<H> {
 }
 
 /// Starts its thread.
-pub(super) fn start(config: &Config, settings: &Radius, files: &Files, host: impl FlowHost) -> Result<Board> {
+pub(super) fn start(
+    config: &Config,
+    settings: &Radius,
+    files: &Files,
+    host: impl FlowHost,
+    owners: &Owners,
+) -> Result<Board> {
     let client = |it: &crate::config::RadiusClient| {
         Ok(Client { address: it.address, secret: it.secret()?, realm: it.realm })
     };
@@ -57,7 +66,7 @@ pub(super) fn start(config: &Config, settings: &Radius, files: &Files, host: imp
     let [for_stops, for_others] = [(); 2].map(|()| Lane {
         host: host.clone(),
         keeper: Keeper::new(files.clone(), credentials.clone()),
-        credentials: credentials.clone(),
+        owners: owners.clone(),
         board: board.clone(),
     });
     let server = Server { host, clients, board: board.clone(), stops, others };
@@ -76,7 +85,7 @@ pub(super) fn start(config: &Config, settings: &Radius, files: &Files, host: imp
 
 /// For the fuzzer: what a node makes of a datagram, which is also tried with the authenticator that it should have. Returns what the
 /// owners would be told.
-pub fn rehearse(plan: &Plan, datagram: &[u8], now_ms: u64) -> Vec<(SubscriberId, SessionReport)> {
+pub fn rehearse(plan: &Plan, datagram: &[u8], now_ms: u64) -> Vec<(SubscriberName, SessionReport)> {
     const SECRET: &[u8] = b"secret";
     let _ = Request::read(datagram, SECRET);
     let signed = message::signed(datagram, SECRET);
@@ -86,7 +95,7 @@ pub fn rehearse(plan: &Plan, datagram: &[u8], now_ms: u64) -> Vec<(SubscriberId,
     let reports = request.reports(timestamp(now_ms), [192, 0, 2, 1].into(), realm).unwrap_or_default();
     reports.iter().for_each(|it| assert!(it.reads_back(), "{it:?} would not be found on the disk"));
     let notices = reports.iter().flat_map(|it| lane::notices(plan, it, now_ms as i64, request.says_delay()));
-    notices.map(|it| (it.subscriber.id(), it.report)).collect()
+    notices.map(|it| (it.subscriber, it.report)).collect()
 }
 
 impl<H: FlowHost> Server<H> {
