@@ -6,7 +6,7 @@ use std::net::IpAddr;
 
 use keel_functions::{Flow, Layout, Middlebox, Narrow, Occupancy};
 use keel_node::admin::ShardFill;
-use keel_node::function::{Service, StateOf};
+use keel_node::function::{Plan as _, Service, StateOf};
 use keel_state::{Formats, NetworkFunction, Store};
 
 use crate::plan::NodePlan;
@@ -24,6 +24,8 @@ impl<L: Layout> Service for Nat<L> {
         // The node says so if the cluster writes a later one.
         function.use_format(Formats::RUNTIME.oldest);
         function.remember_drops();
+        let changed_ms = node.policy().origin.as_ref().map_or(0, |it| it.at.as_millisecond().max(0) as u64);
+        function.set_timeouts_since(changed_ms.min(calendar_ms()));
         function
     }
 

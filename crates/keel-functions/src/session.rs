@@ -259,15 +259,15 @@ impl<L: Layout> Middlebox<L> {
     /// [Ends](Self::end) a flow, if it is one of its subscriber's `former` ones.
     pub fn end_former(&mut self, state: &mut State<'_, L>, former: FormerFlows, flow: &Flow<L>) -> bool {
         let Some((_, flow)) = crate::mapping::find(state, Side::Inside, flow) else { return false };
-        let idle_ms = match crate::mapping::ForwardRecord::of(flow).lease() {
-            Some(lease) => state.now().millis_since(lease.granted),
-            None => self.plan().idle_ms(state.now(), &flow),
+        let silent_ms = match crate::mapping::ForwardRecord::of(flow).lease() {
+            Some(lease) => state.now().millis_since(lease.granted).into(),
+            None => self.silent_ms(state, &flow),
         };
         let is_former = match former {
             FormerFlows::All => true,
             FormerFlows::SilentSince(time_ms) => {
                 let ago_ms = (self.calendar_ms() as i64).saturating_sub(time_ms);
-                i64::from(idle_ms) >= ago_ms.clamp(0, LIFETIME.as_millis() as i64)
+                silent_ms >= ago_ms.clamp(0, LIFETIME.as_millis() as i64)
             }
         };
         is_former && self.end(state, &flow)

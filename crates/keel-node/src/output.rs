@@ -121,6 +121,11 @@ pub fn printable(text: &str) -> String {
     text.chars().map(show).collect()
 }
 
+/// In quotation marks that nothing in it can seem to close.
+pub fn quoted(text: &str) -> String {
+    format!("\"{}\"", printable(&text.replace('\\', r"\\").replace('"', "\\\"")))
+}
+
 /// Columns with no lines between them. Those from `first_number` on are aligned to the right.
 pub fn table(header: Vec<String>, rows: impl Iterator<Item = Vec<String>>, first_number: usize) -> String {
     let mut table = Table::new();

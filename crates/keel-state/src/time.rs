@@ -123,7 +123,7 @@ impl ShardTime {
     }
 
     /// Whether it is a deadline that has had a whole timeout for a fault (rule 9). Those that packets set are odd.
-    pub(crate) fn is_credited(self) -> bool {
+    pub fn is_credited(self) -> bool {
         self.0 & 1 == 0
     }
 

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use crate::admin::{Client, Filter, FoundFlow, Request, Response};
 use crate::block_log::{Attribution, Session};
 use crate::config::{Config, parse_subscribers};
-use crate::output::{Refused, printable};
+use crate::output::{Refused, printable, quoted};
 use crate::process::{block_on, calendar_ms};
 
 /// More are only counted, except in JSON.
@@ -142,11 +142,10 @@ impl Page {
         let mut add = |title: &str, text: String| lines.push(format!("{title:13}{text}"));
         if let Some(Attribution { sessions, .. }) = &self.attribution {
             for Session { account, session, nas, until, .. } in sessions {
+                let [account, session] = [account, session].map(|it| quoted(it));
                 add(
                     "Account",
-                    printable(&format!(
-                        "\"{account}\", in session \"{session}\" on {nas}, last reported at {until}"
-                    )),
+                    printable(&format!("{account}, in session {session} on {nas}, last reported at {until}")),
                 );
             }
             if sessions.is_empty() {

@@ -4,7 +4,8 @@ use keel_packet::tcp::{Kind, Segment};
 use keel_state::Side;
 
 use super::{
-    Flow, HAS_FORMER, IS_IN_DOUBT, IS_REVERSED, IS_STILL_SHUT, Layout, Narrow, OPENED_FROM_OUTSIDE, SHUT,
+    CREDIT, Flow, HAS_FORMER, IS_IN_DOUBT, IS_REVERSED, IS_STILL_SHUT, Layout, Narrow, OPENED_FROM_OUTSIDE,
+    SHUT,
 };
 use crate::tcp::{Flight, Phase, Verdict};
 
@@ -25,7 +26,8 @@ impl<L: Layout> Flow<L> {
             segment.acknowledgement.filter(|_| verdict == Verdict::Fits && segment.kind != Kind::Rst)
         {
             let (behind, advance) = (end.wrapping_sub(segment.sequence), tcp.end_of(side).wrapping_sub(end));
-            *senders = Flight(*senders).after_sending(behind, advance, segment.payload_len.into()).0;
+            let spare = if side == Side::Inside { CREDIT } else { 0 };
+            *senders = Flight(*senders).after_sending(behind, advance, segment.payload_len.into(), spare).0;
             let rest = tcp.end_of(side.opposite()).wrapping_sub(number);
             *receivers = Flight(*receivers).after_acknowledgement(rest).0;
         }

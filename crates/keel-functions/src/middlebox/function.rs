@@ -11,6 +11,7 @@ use super::Middlebox;
 use super::classify::{Parsed, Path};
 use super::tunnels;
 use crate::block_log::{self};
+use crate::flow::Class;
 use crate::reassembly::Reassembly;
 use crate::{DropReason, Flow, Layout, Note, Occupancy, State};
 
@@ -99,7 +100,11 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
     }
 
     fn rescheduled(&self, record: &Flow<L>, deadline: ShardTime, is_asleep: bool) -> Flow<L> {
-        record.asleep(is_asleep && record.is_flow()).with_deadline(deadline)
+        let record = record.asleep(is_asleep && record.is_flow());
+        match self.format.runtime >= 16 && matches!(record.class(), Class::Flow | Class::Former) {
+            true => record.credited_until(deadline),
+            false => record.with_deadline(deadline),
+        }
     }
 
     fn frees_room_at(&self, occupancy: &Occupancy, record: &Flow<L>) -> Option<ShardTime> {

@@ -148,7 +148,7 @@ impl Default for FlowSettings {
 }
 
 /// How many seconds a flow may be idle.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timeouts {
     /// UDP. The default is that of RFC 4787, REQ-5.

@@ -47,10 +47,11 @@ impl Flight {
     }
 
     /// After a segment with `len` bytes of data that began so far `behind` its sender's end, and moved that on by `advance`.
+    /// The `spare` bits of [`REST`] are no part of the count, and may be overwritten.
     #[inline(always)]
-    pub fn after_sending(self, behind: u32, advance: u32, len: u32) -> Self {
+    pub fn after_sending(self, behind: u32, advance: u32, len: u32, spare: u64) -> Self {
         if (behind != 0) & (len > 0) & (advance == 0) {
-            return self.after_resending(behind, len);
+            return self.after_resending(behind, len, spare);
         }
         select_unpredictable(advance == 0, self, self.without_pieces())
             .after_new_data(behind as i32 <= 0, advance)
@@ -107,8 +108,8 @@ impl Flight {
     }
 
     #[cold]
-    fn after_resending(self, behind: u32, len: u32) -> Self {
-        let (Self(word), rest) = (self.without_pieces(), behind.wrapping_sub(len));
+    fn after_resending(self, behind: u32, len: u32, spare: u64) -> Self {
+        let (word, rest) = (self.without_pieces().0 & !spare, behind.wrapping_sub(len));
         if !self.may_resend_from(behind) {
             self
         } else if rest == 0 || word & (REST | RECALL) != 0 {
@@ -143,11 +144,18 @@ mod tests {
     #[test]
     fn a_count_stays_exact_whether_or_not_it_lends_its_bits() {
         for count in [0, RECALL - 1, RECALL, 1 << REST_SHIFT, 1 << 48] {
-            let resent = Flight(count).after_sending(0, 100, 100).after_sending(100, 0, 30);
+            let resent = Flight(count).after_sending(0, 100, 100, 0).after_sending(100, 0, 30, 0);
             assert_eq!((resent.count(), resent.may_straddle_from(70)), (count, count < RECALL));
             assert!(resent.may_straddle_from(100));
             let grown = Flight(Flight(resent.0 + 1).after_acknowledgement(100).0 + RECALL);
             assert_eq!(grown.count(), count + 1 + RECALL);
         }
+    }
+
+    #[test]
+    fn spare_bits_are_lent_whatever_they_hold() {
+        let spare = REST & REST >> 1;
+        let resent = Flight(7 | spare).after_sending(0, 100, 100, spare).after_sending(100, 0, 30, spare);
+        assert_eq!((resent.count(), resent.may_straddle_from(70)), (7, true));
     }
 }

@@ -9,6 +9,7 @@ use keel_state::ShardId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::outages::go_without_routers;
 use crate::pcp;
 use crate::rig::{CALENDAR_MS, Rig};
 use crate::wire::{self, CLIENT};
@@ -30,6 +31,8 @@ impl Line {
     fn wait(&mut self, seconds: i64) {
         self.rig.pair.advance(std::time::Duration::from_secs(seconds as u64));
         self.now_s += seconds;
+        let now_ms = self.now_ms() as u64;
+        self.rig.pair.functions_mut().for_each(|it| it.set_calendar(now_ms));
     }
 
     fn now_ms(&self) -> i64 {
@@ -170,6 +173,76 @@ fn a_late_stop_leaves_the_flows_in_use_until_the_next_start() {
     assert_eq!(line.live(), [2]);
     line.hear(3, Start);
     assert_eq!(line.live(), [0; 0]);
+}
+
+/// The address changes hands before the faults, in the first, or between them.
+#[test]
+fn the_time_that_faults_give_a_flow_is_not_taken_for_a_packet() {
+    for (event, outages_s) in
+        [Stop, Start].into_iter().flat_map(|it| [[5, 0], [60, 60], [600, 2]].map(|s| (it, s)))
+    {
+        for (faults_before, into_fault_s) in [(0, 0), (0, 4), (1, 0)] {
+            let mut line = Line::new(ROOM);
+            let suffer = |line: &mut Line, seconds: i64| {
+                go_without_routers(&mut line.rig, seconds as f64);
+                line.now_s += seconds;
+                line.move_away();
+            };
+            line.hear(1, Start);
+            line.open(1);
+            outages_s[..faults_before].iter().for_each(|&it| suffer(&mut line, it));
+            line.wait(10);
+            let report = line.bare(if event == Stop { 1 } else { 2 }, event);
+            let report = SessionReport { time_ms: report.time_ms + 1000 * into_fault_s, ..report };
+            if into_fault_s == 0 {
+                line.wait(3);
+                line.open(2);
+            }
+            outages_s[faults_before..].iter().for_each(|&it| suffer(&mut line, it));
+            line.wait(3);
+            line.open(3);
+            line.take(report);
+            let expected = if into_fault_s == 0 { vec![2, 3] } else { vec![3] };
+            assert_eq!(line.live(), expected, "{event:?}, {outages_s:?}, {faults_before}, {into_fault_s}");
+        }
+    }
+}
+
+#[test]
+fn a_packet_ends_the_silence_that_a_fault_has_added_to() {
+    let mut line = Line::new(ROOM);
+    line.hear(1, Start);
+    line.open(2);
+    go_without_routers(&mut line.rig, 100.0);
+    line.now_s += 100;
+    let stop = line.bare(1, Stop);
+    line.wait(3);
+    line.open(2);
+    go_without_routers(&mut line.rig, 5.0);
+    line.now_s += 5;
+    line.take(stop);
+    let flows = line.rig.records().into_iter().filter(|it| it.is_flow() && !it.is_resting());
+    assert_eq!(Vec::from_iter(flows.map(|it| it.packets())), [2]);
+}
+
+#[test]
+fn a_longer_timeout_is_not_taken_for_silence() {
+    let mut line = Line::new("subscribers.max_sessions = 10");
+    let interim = |line: &Line| SessionReport { is_dated: true, ..line.aged(1, Interim, 20) };
+    line.wait(10);
+    line.open(1);
+    line.rig.apply(ROOM);
+    line.wait(10);
+    line.take(interim(&line));
+    assert_eq!(line.live(), [1]);
+
+    // Any other change leaves no doubt.
+    let stop = line.bare(1, Stop);
+    line.wait(10);
+    line.open(2);
+    line.rig.apply(&format!("{ROOM}\nsubscribers.flow_limit = 77"));
+    line.take(stop);
+    assert_eq!(line.live(), [2]);
 }
 
 #[test]

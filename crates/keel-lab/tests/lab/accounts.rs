@@ -297,6 +297,8 @@ fn each_family_and_realm_has_its_account_and_only_a_client_is_answered() -> Resu
     report(&lab, 2, "Stop", "dave", both)?;
     assert!(!is_answered()?);
     expect_blocked(&of_ipv4.server, of_ipv4.external, &of_ipv4.client)?;
+    report(&lab, 1, "Start", r#"b\"ob\\n\n"#, "Framed-IP-Address=100.64.0.4")?;
+    lab.expect_answer(&["subscriber", "100.64.0.4"], r#"Account      "b\"ob\\n\n", in"#)?;
     report(&lab, 1, "Start", "erin", "Delegated-IPv6-Prefix=2001:db8:200::/48")?;
     lab.expect_warning("2001:db8:200::/48, whose flows are ended for only its first 256")
 }

@@ -38,7 +38,8 @@ pub struct ClusterPolicy {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
     pub(crate) by: String,
-    pub(crate) at: Timestamp,
+    /// By the clock of the host that made it.
+    pub at: Timestamp,
     /// Such as "rollback to version 3".
     pub(crate) action: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]

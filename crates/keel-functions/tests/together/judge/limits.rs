@@ -53,7 +53,7 @@ impl Judge {
         let (class, subscriber) = (self.terms.class(ends), self.terms.subscriber(ends).unwrap());
         let [live, closed] = self.counts(&subscriber, side, None);
         match (reason, side) {
-            (DropReason::Quota | DropReason::PoolFull, Inside) if self.may_wait_for_port(ends) => true,
+            (DropReason::PoolFull, Inside) => self.may_wait_for_port(ends),
             (DropReason::Quota, Inside) => {
                 live >= class.flow_limit
                     || class.block_limit.is_some_and(|it| self.most_blocks_of(&subscriber) >= it)

@@ -290,13 +290,8 @@ impl Judge {
                 && self.all_forwards().all(|it| block_of(it.external.into()) != own)
         };
         let mut own = ports.map(|port| block_of((address, port).into()));
-        // An ended flow may have its port again.
-        let is_again = self
-            .flows
-            .iter()
-            .any(|it| it.ends.endpoint() == ends.endpoint() && block_of(it.external) == block);
         assert!(
-            is_within || is_again || !own.any(|it| !self.is_laid_out_for_others(ends, it) && is_free(it)),
+            is_within || !own.any(|it| !self.is_laid_out_for_others(ends, it) && is_free(it)),
             "it overflows though its range has room: {block}"
         );
     }
