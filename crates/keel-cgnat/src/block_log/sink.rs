@@ -12,7 +12,7 @@ use super::contacts::Contacts;
 /// Events that may wait for one sink.
 pub(super) const QUEUE: usize = 1 << 16;
 /// A sink lets them gather for this long. Waking it for each would cost a worker more than the event did.
-pub(super) const GATHER: Duration = Duration::from_millis(250);
+pub(crate) const GATHER: Duration = Duration::from_millis(250);
 
 /// An event or a checkpoint, and its shard.
 pub type Entry = (ShardId, LogEntry);

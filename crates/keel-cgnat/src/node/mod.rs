@@ -14,6 +14,7 @@ mod capture;
 mod census;
 mod floods;
 mod forwards;
+mod log_end;
 mod log_host;
 mod log_switch;
 mod questions;
@@ -190,6 +191,10 @@ impl<L: Layout> Extension for Services<L> {
                 None => Envelope::reply::<block_log::Request>(&self.answer_log(request.open()?).await?),
             })
         })
+    }
+
+    fn finish(&self) -> Answer<'_, ()> {
+        Box::pin(async { if self.log.is_some() { log_end::finish(&self.host).await } else { Some(()) } })
     }
 
     fn access(&self, request: &Envelope) -> Access {

@@ -139,6 +139,32 @@ fn a_dead_collector_gets_what_it_missed_after_a_blackout() -> Result<()> {
 }
 
 #[test]
+fn nodes_that_are_all_stopped_under_churn_log_the_last_ports_first() -> Result<()> {
+    let lab = TestLab::of(&spec(3, &["log.directory=blocks"])?)?;
+    let (capture, _server) = (Capture::start(&lab, Side::Outside)?, udp(&lab, Side::Outside, server(1, 9))?);
+    let (forger, (stop, stopped)) = (Forger::new(&lab.host(Side::Inside))?, mpsc::channel());
+    let churn = thread::spawn(move || churn(&forger, &stopped));
+    wait::sleep(PHASE)?;
+    let nodes = [0, 1, 2].map(|node| lab.cluster().node_daemon(node));
+    Daemon::signal_all(&nodes, Signal::SIGTERM)?;
+    wait::until("all nodes to exit", || {
+        ensure!(nodes.iter().all(|it| it.pid().is_none()), "some still run");
+        Ok(())
+    })?;
+    drop(stop);
+    churn.join().expect("sending does not panic")?;
+
+    let (sightings, blocks) = (sightings(capture)?, lab.cluster().site().path("blocks"));
+    let last = sightings.last_chunk::<30>().context("too few datagrams came out")?;
+    for seen @ Sighting { time, external, subscriber } in last {
+        let (archive, at) = (blocks.to_string_lossy(), time.to_string());
+        let answer = lab.keel(&["who", &external.to_string(), "--at", &at, "--archive", &archive])?;
+        ensure!(answer.starts_with(&format!("{subscriber} had ")), "{seen:?}: {answer}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_full_backlog_refuses_only_new_blocks_until_the_disks_are_back() -> Result<()> {
     // One address makes one shard, so four subscribers fill the backlog.
     let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;

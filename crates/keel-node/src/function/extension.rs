@@ -44,6 +44,11 @@ pub trait Extension: Send + Sync {
         Access::Change
     }
 
+    /// The whole cluster is stopping, so whatever is only in its shards is about to be lost. The node exits when this is done.
+    fn finish(&self) -> Answer<'_, ()> {
+        Box::pin(async { Some(()) })
+    }
+
     /// What it adds to `status` and to the metrics.
     fn status(&self) -> Answer<'_, FunctionStatus> {
         Box::pin(async { Some(FunctionStatus::default()) })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use keel_cluster::{Duty, Registration};
 use keel_etcd::Etcd;
 use tokio::time::{Instant, sleep, timeout};
@@ -94,6 +94,10 @@ async fn drain(etcd: &Etcd, introspection: &Introspection) -> Result<()> {
             return Ok(());
         }
         let is_staying = |node: &Registration| node.member != me && node.duty != Duty::Leave;
-        ensure!(view.members.iter().any(is_staying), "the whole cluster is stopping");
+        if !view.members.iter().any(is_staying) {
+            let finished = introspection.extension.finish().await;
+            ensure!(finished.is_some(), "the whole cluster is stopping, and its logs may be unfinished");
+            bail!("the whole cluster is stopping");
+        }
     }
 }
