@@ -39,3 +39,14 @@ An offer says which flows have ended, and no longer which record it was judged b
 An owner that waits for another holds one of its 64 connections. With more than 32 nodes taking messages they could all wait for each other, so a node works on 32 batches at most.
 
 What is not certain is now told by subscriber, and not by shard. One closed shard would otherwise hold up the messages of every shard that has one of its subscribers.
+
+## A million logins
+
+One run of each, on four nodes in the `quick` profile, with the one that took the messages killed after a tenth. The machine had three to four times as many runnable threads as CPUs, so these are upper bounds, and do not compare with the 238 s from before sessions were records.
+
+| Sender | Subscribers | Time |
+|---|---|---|
+| radclient through FreeRADIUS: the lab's test with `KEEL_LOGINS=1000000` | In their usual shards | 269 s, and each login on two disks |
+| A script that keeps 4,000 messages under way, straight to a node | All in one deterministic layout, so nearly all in other shards than their sessions | 49 s, with 2,114 retries |
+
+After the second, 50 of those addresses changed hands. Half had their Stop lost, and half had it sent to three nodes at once, just ahead of the next Start. No flow was inherited, and none was lost.
