@@ -34,6 +34,8 @@ pub struct Settings {
     pub receive_slots: u16,
     /// The length of each sending ring, likewise.
     pub send_slots: u16,
+    /// The rings of every queue but the last are lengthened to so many slots, or to as many as the server takes. It is rounded down to a power of two.
+    pub wanted_slots: u16,
     /// Whether the server has verified the checksum of each frame that it sends. Their buffers then [say so](Buffer::is_vouched_for).
     pub is_verified: bool,
 }
@@ -46,6 +48,7 @@ impl Default for Settings {
             queues: 1,
             receive_slots: 1024,
             send_slots: 1024,
+            wanted_slots: 1,
             is_verified: false,
         }
     }
@@ -97,13 +100,16 @@ pub fn connect_with(
 ) -> Result<Connection, Error> {
     let control = Control::new(new_socket()?)?;
     control.socket().connect(&SockAddr::unix(path)?)?;
-    settings.check(&control.expect()?)?;
+    let server: Hello = control.expect()?;
+    settings.check(&server)?;
     let (id, secret, name) = (settings.id, to_field(&settings.secret), to_field("keel"));
     control.send(Init { version: VERSION, id, mode: ETHERNET_MODE, secret, name }, None)?;
     control.expect::<Ack>()?;
 
     let [receive_log2, send_log2] = [settings.receive_slots, settings.send_slots].map(|it| it.ilog2() as u8);
-    let spacing = Ring::bytes(receive_log2.max(send_log2)).next_multiple_of(128);
+    let wanted_log2 =
+        (settings.wanted_slots.max(1).ilog2() as u8).min(server.max_log2_slots).min(MAX_LOG2_SLOTS);
+    let spacing = Ring::bytes(receive_log2.max(send_log2).max(wanted_log2)).next_multiple_of(128);
     let rings = Arc::new(Region::create(2 * usize::from(settings.queues) * spacing)?);
     for (index, region) in [(RINGS_REGION, &*rings), (POOL_REGION, pool.region())] {
         control.send(AddRegion { index, len: region.len() as u64 }, Some(region.as_fd()))?;
@@ -111,7 +117,8 @@ pub fn connect_with(
     }
 
     let mut next_offset = 0;
-    let mut add_ring = |flags, index, log2_slots, event| {
+    let mut add_ring = |flags, index: u16, log2_slots: u8, event| {
+        let log2_slots = if index + 1 < settings.queues { log2_slots.max(wanted_log2) } else { log2_slots };
         let offset = u32::try_from(next_offset).map_err(|_| Error::Settings("too many queues".into()))?;
         next_offset += spacing;
         let ring = Ring::create(rings.clone(), offset, log2_slots, event)?;
@@ -273,6 +280,12 @@ impl Receiver {
             }
         }
         queue.ring.set_head(queue.head);
+    }
+
+    /// How many frames it can hold.
+    #[inline]
+    pub fn slots(&self) -> usize {
+        self.queue.ring.slots()
     }
 
     /// How many frames have arrived and not been received.

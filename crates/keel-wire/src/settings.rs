@@ -91,9 +91,8 @@ pub struct Memif {
     /// It is off because memif has no way to say so, and most servers do not. Journal 0101 has what it gains.
     #[serde(default)]
     pub checksum_offload: bool,
-    /// The frames that each ring holds.
-    #[serde(default = "ring_slots")]
-    pub ring_slots: usize,
+    /// The frames that each ring holds. If it is not set, the workers' rings for the routers' packets may be longer than the others.
+    pub ring_slots: Option<usize>,
 }
 
 /// `[wire.dpdk]`: what is the same for all of the node's DPDK devices.
@@ -223,9 +222,10 @@ impl Wire {
         if self.listen.is_some() { self.mtu - VXLAN_OVERHEAD } else { self.mtu }
     }
 
-    /// The frames that each ring holds, on the wires that the kernel does not see: memif and DPDK.
+    /// The frames that each ring holds, on the wires that the kernel does not see: memif and DPDK. [Some](Memif::ring_slots) hold more.
     pub fn ring_slots(&self) -> Option<usize> {
-        self.memif.as_ref().map(|memif| memif.ring_slots).or(self.dpdk.as_ref().map(|dpdk| dpdk.ring_slots))
+        let of_memif = self.memif.as_ref().map(|memif| memif.ring_slots.unwrap_or_else(ring_slots));
+        of_memif.or(self.dpdk.as_ref().map(|dpdk| dpdk.ring_slots))
     }
 
     /// Whether each interface of such a wire keeps its last queue for ARP, BFD and heartbeats.

@@ -230,7 +230,7 @@ pub(super) fn wire(wire: &Wire) -> Result<()> {
 
 fn memif(Memif { socket, ring_slots, .. }: &Memif) -> Result<()> {
     socket_path("wire.memif.socket", socket)?;
-    slots("wire.memif.ring_slots", ring_slots)
+    ring_slots.iter().try_for_each(|it| slots("wire.memif.ring_slots", it))
 }
 
 fn dpdk(wire: &Wire, dpdk: &Dpdk) -> Result<()> {

@@ -3,15 +3,33 @@
 use std::net::{IpAddr, SocketAddrV4};
 
 use keel_dpdk::{Devices, Match};
-use keel_memory::Cache;
-use keel_packet::{ndp, udp};
+use keel_memory::{Cache, Pool};
+use keel_packet::{ethernet, ndp, udp};
 
-use crate::rings::READ;
+use crate::rings::{READ, vlans};
 use crate::room::BUFFERS_KEPT_BY_LANE;
 use crate::settings::{Network, Peers, Settings};
 
 /// The most that a worker's round reads: four times from each of four rings.
 const FRAMES_IN_ROUND: usize = 16 * READ;
+/// The longest ring that memif has. It lasts 10 ms at the most that a worker carries, and a host may stop or slow a CPU for that long.
+const LONGEST_RING: usize = 1 << 14;
+/// What a frame has beside its packet.
+pub(super) const FRAMING: usize = ethernet::HEADER_LEN + vlans::TAG_LEN;
+
+/// The lengths of an interface's rings.
+#[derive(Clone, Copy)]
+pub(crate) struct Slots {
+    pub least: usize,
+    pub of_workers: usize,
+}
+
+impl Slots {
+    fn even(settings: &Settings) -> Self {
+        let least = settings.wire.ring_slots().expect("the wire is memif or DPDK");
+        Self { least, of_workers: least }
+    }
+}
 
 /// An interface, by the name that its driver knows.
 pub(super) struct Interface {
@@ -30,6 +48,7 @@ pub(crate) struct Group {
     pub(super) hashed_queues: usize,
     pub(super) mtu: usize,
     pub(super) mtu_setting: &'static str,
+    pub(super) slots: Slots,
     /// So many that the pool never runs dry.
     pub(super) buffers: usize,
 }
@@ -63,8 +82,17 @@ impl Group {
         }
         // Frames between workers are in their queue, or just taken from it, or wait for the end of the round to be put in it.
         let passed = wire.frames_between_workers(workers) + 2 * READ + FRAMES_IN_ROUND;
-        let buffers = in_rings(settings, &interfaces) + workers * (wire.spare_buffers() + passed);
-        Self { interfaces, hashed_queues: workers, mtu: wire.mtu, mtu_setting: "wire.mtu", buffers }
+        let needed =
+            |slots| in_rings(settings, slots, &interfaces) + workers * (wire.spare_buffers() + passed);
+        let mut slots = Slots::even(settings);
+        // With no steering, BFD would wait behind that many more packets.
+        if wire.memif.as_ref().is_some_and(|memif| memif.steered && memif.ring_slots.is_none()) {
+            let longer = [LONGEST_RING, LONGEST_RING / 2].map(|of_workers| Slots { of_workers, ..slots });
+            let fits = |&slots: &Slots| needed(slots) <= Pool::most_buffers(FRAMING + wire.mtu);
+            slots = longer.into_iter().find(fits).unwrap_or(slots);
+        }
+        let buffers = needed(slots);
+        Self { interfaces, hashed_queues: workers, mtu: wire.mtu, mtu_setting: "wire.mtu", slots, buffers }
     }
 
     pub fn of_peers(settings @ &Settings { address, workers, .. }: &Settings, peers: &Peers) -> Self {
@@ -75,21 +103,24 @@ impl Group {
         // Some cards take no rule for the first queue, so that gets all that has none.
         steering.extend((1..workers).map(|worker| (vlan, lane(1 + worker), worker)));
         let interfaces = vec![Interface { memif, dpdk: dpdk.clone(), vlans: vec![vlan], steering }];
+        let slots = Slots::even(settings);
         Self {
+            slots,
             hashed_queues: 1,
             mtu: settings.datagram_bytes + udp::HEADERS_LEN,
             mtu_setting: "cluster.mtu",
-            buffers: in_rings(settings, &interfaces) + (workers + 1) * BUFFERS_KEPT_BY_LANE,
+            buffers: in_rings(settings, slots, &interfaces) + (workers + 1) * BUFFERS_KEPT_BY_LANE,
             interfaces,
         }
     }
 }
 
 /// The buffers in the rings of these interfaces, and in their caches.
-fn in_rings(settings: &Settings, interfaces: &[Interface]) -> usize {
-    let slots = settings.wire.ring_slots().expect("the wire is memif or DPDK");
-    let of_one_queue = |Interface { dpdk, vlans, .. }: &Interface| {
-        dpdk.as_ref().map_or(1, |devices| devices.len()) * slots + vlans.len() * (Cache::CAPACITY + READ)
+fn in_rings(settings: &Settings, slots: Slots, interfaces: &[Interface]) -> usize {
+    let (queues, slots) = (settings.workers + 1, settings.workers * slots.of_workers + slots.least);
+    let one_way = |Interface { dpdk, vlans, .. }: &Interface| {
+        dpdk.as_ref().map_or(1, |devices| devices.len()) * slots
+            + queues * vlans.len() * (Cache::CAPACITY + READ)
     };
-    (settings.workers + 1) * 2 * interfaces.iter().map(of_one_queue).sum::<usize>()
+    2 * interfaces.iter().map(one_way).sum::<usize>()
 }

@@ -6,13 +6,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use keel_io::Bell;
 use keel_memory::Pool;
-use keel_packet::ethernet;
 
-use super::group::Group;
-use crate::rings::{Queues, memif, vlans};
+use super::group::{FRAMING, Group};
+use crate::rings::{Queues, memif};
 use crate::settings::{Memif, Settings};
-
-const FRAMING: usize = ethernet::HEADER_LEN + vlans::TAG_LEN;
 
 /// It does not connect, since a server may take that for a new run of the node.
 pub(super) fn check(settings: &Settings, Memif { socket, .. }: &Memif) -> Result<()> {
@@ -29,7 +26,7 @@ pub(super) fn check(settings: &Settings, Memif { socket, .. }: &Memif) -> Result
 pub(super) fn open(memif: &Memif, group: &Group, bells: &[Arc<Bell>]) -> Result<Vec<Queues>> {
     check_size(group)?;
     let pool = Pool::new(group.buffers, FRAMING + group.mtu).context("cannot make the buffers for memif")?;
-    ids(group).map(|id| memif::attach(memif, id, pool, bells.to_vec())).collect()
+    ids(group).map(|id| memif::attach(memif, id, group.slots, pool, bells.to_vec())).collect()
 }
 
 fn ids(group: &Group) -> impl Iterator<Item = u32> {

@@ -21,6 +21,7 @@ use tracing::{info, warn};
 
 use super::deadlines::Deadlines;
 use super::{Queues, RxQueue, TxQueue};
+use crate::bind::group::Slots;
 use crate::settings::Memif;
 
 /// A node that starts waits this long for its server.
@@ -28,13 +29,19 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const TRY_AGAIN: Duration = Duration::from_millis(100);
 
 /// Attaches to the interface `id`, with a queue for each of the `bells`. Frames on a queue ring its bell.
-pub(crate) fn attach(memif: &Memif, id: u32, pool: &'static Pool, bells: Vec<Arc<Bell>>) -> Result<Queues> {
-    let (slots, queues) = (memif.ring_slots as u16, bells.len() as u16);
+pub(crate) fn attach(
+    memif: &Memif,
+    id: u32,
+    slots: Slots,
+    pool: &'static Pool,
+    bells: Vec<Arc<Bell>>,
+) -> Result<Queues> {
     let settings = client::Settings {
         id,
-        queues,
-        receive_slots: slots,
-        send_slots: slots,
+        queues: bells.len() as u16,
+        receive_slots: slots.least as u16,
+        send_slots: slots.least as u16,
+        wanted_slots: slots.of_workers as u16,
         is_verified: memif.checksum_offload,
         ..Default::default()
     };
@@ -53,7 +60,7 @@ pub(crate) fn attach(memif: &Memif, id: u32, pool: &'static Pool, bells: Vec<Arc
             (connector.share(receiver), connector.share(sender));
         connector.handovers.push((to_receiver, to_sender));
         all.push((
-            Box::new(MemifRx { half: receiver, slots: memif.ring_slots }),
+            Box::new(MemifRx { half: receiver }),
             Box::new(MemifTx { half: sender, deadlines: Deadlines::default() }),
         ));
     }
@@ -171,7 +178,6 @@ impl<T> Half<T> {
 
 struct MemifRx {
     half: Half<Receiver>,
-    slots: usize,
 }
 
 impl RxQueue for MemifRx {
@@ -180,7 +186,7 @@ impl RxQueue for MemifRx {
     }
 
     fn slots(&self) -> usize {
-        self.slots
+        self.half.current.slots()
     }
 
     fn receive(&mut self, cache: &mut Cache, into: &mut Vec<Buffer>, most: usize) -> usize {

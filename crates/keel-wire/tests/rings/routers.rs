@@ -371,12 +371,27 @@ fn each_side_has_the_interface_that_it_names() {
     }
 }
 
+/// A worker's ring is all that it has while its CPU is taken away. BFD must not wait behind so many packets.
+#[test]
+fn by_default_a_worker_has_the_longest_ring_if_bfd_has_its_own() {
+    let room = |more, ring_slots| {
+        let server = Server::start();
+        let mut settings = server.settings(1, more);
+        settings.wire.memif.as_mut().unwrap().ring_slots = ring_slots;
+        let (_node, mut card) = (keel_wire::bind(&settings).unwrap(), server.interface());
+        [0, 1].map(|queue| (0..).take_while(|&number| card.put(queue, &transit(number))).count())
+    };
+    assert_eq!(room("steered = true", None), [16_384, 4096]);
+    assert_eq!(room("steered = true", Some(4096)), [4096; 2]);
+    assert_eq!(room("", None), [4096; 2]);
+}
+
 #[test]
 fn thirty_two_workers_fit_with_the_usual_rings_and_what_does_not_fit_is_named() {
     let server = Server::start();
-    let mut settings = server.settings(32, "[peers]\nmemif = 2\naddress = '10.9.0.1/24'");
+    let mut settings = server.settings(32, "steered = true\n[peers]\nmemif = 2\naddress = '10.9.0.1/24'");
     (settings.wire.outside.memif, settings.datagram_bytes) = (Some(1), 8972);
-    settings.wire.memif.as_mut().unwrap().ring_slots = 4096;
+    settings.wire.memif.as_mut().unwrap().ring_slots = None;
     keel_wire::check_interfaces(&settings).unwrap();
 
     settings.wire.mtu = 9000;
