@@ -7,8 +7,8 @@
 const WINDOW: usize = 4096;
 /// A subscriber's share of those. It leaves room for a few bursts of a download.
 const SHARE: u8 = 64;
-/// Subscribers are heavy if so many packets of a window are over their shares.
-const HEAVY: usize = WINDOW / 8;
+/// Subscribers are heavy if one in so many packets of a window is over their shares.
+const HEAVY_ONE_IN: usize = 8;
 /// After a window in which nobody was over a share, so many packets go uncounted. Counting slows a worker that has no time to spare.
 const REST: usize = 3 * WINDOW;
 const PLACE_BITS: u32 = 12;
@@ -25,7 +25,9 @@ pub(super) struct Shares {
 
 impl Shares {
     pub fn has_heavy_subscriber(&self) -> bool {
-        self.over[0].max(self.over[1]) >= HEAVY
+        // A flood could fill a ring before the window was complete.
+        let counted = self.packets.wrapping_sub(1) % WINDOW + 1;
+        self.over[0] * HEAVY_ONE_IN >= counted || self.over[1] * HEAVY_ONE_IN >= WINDOW
     }
 
     /// What an earlier overload counted says nothing of the next.

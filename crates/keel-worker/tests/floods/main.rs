@@ -29,6 +29,8 @@ const FIRST_OPENER: u64 = FLOODER + 1;
 const PACKETS_IN_READ: usize = 50;
 /// They last as long as a node's rings do.
 const RING_SLOTS: usize = 1600;
+/// The same for a worker's rings on memif.
+const LONG_RING_SLOTS: usize = 4 * RING_SLOTS;
 /// As for a socket.
 const TRAINS_IN_READ: usize = 32;
 
@@ -132,6 +134,7 @@ struct Queue {
     trains: VecDeque<(Time, Vec<u8>)>,
     /// What has come from the routers, if that is the way instead.
     ring: VecDeque<Packet>,
+    ring_slots: usize,
     /// What is yet to come there, even in the middle of a round.
     coming: VecDeque<Packet>,
     /// If so, the wire has had a backlog since then, of which an I/O thread has brought nothing.
@@ -228,7 +231,7 @@ impl Io for Queue {
     fn read_wire<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<(Side, PacketRef<'a>)> {
         let now = self.now().as_nanos();
         while let Some(packet) = self.coming.pop_front_if(|&mut [_, sent_at]| sent_at <= now) {
-            self.ring.extend((self.ring.len() < RING_SLOTS).then_some(packet));
+            self.ring.extend((self.ring.len() < self.ring_slots).then_some(packet));
         }
         let oldest = self.ring.front().map(|&[_, sent_at]| Time::from_nanos(sent_at));
         let packets = Vec::from_iter(self.ring.drain(..self.ring.len().min(PACKETS_IN_READ)));
@@ -248,7 +251,7 @@ impl Io for Queue {
     }
 
     fn wire_fill(&self, _: &Self::Inbox) -> f32 {
-        self.ring.len() as f32 / RING_SLOTS as f32
+        self.ring.len() as f32 / self.ring_slots as f32
     }
 
     fn show_progress(&mut self, _: Progress) {}
@@ -294,6 +297,7 @@ fn owner_with(way: Way, settings: Settings) -> (Worker<Meter>, Queue) {
         head,
         trains: VecDeque::new(),
         ring: VecDeque::new(),
+        ring_slots: RING_SLOTS,
         coming: VecDeque::new(),
         wire_unread_from: None,
         is_spread: false,

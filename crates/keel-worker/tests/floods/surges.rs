@@ -6,8 +6,8 @@ use keel_state::Time;
 use keel_worker::{Io, Worker};
 
 use super::{
-    FIRST_OPENER, FLOODER, MS, Meter, OTHERS, Queue, RING_SLOTS, Way, dropped, has_been_overloaded, owner,
-    run_round,
+    FIRST_OPENER, FLOODER, LONG_RING_SLOTS, MS, Meter, OTHERS, Queue, Way, dropped, has_been_overloaded,
+    owner, run_round,
 };
 
 const TICK: Duration = Duration::from_micros(50);
@@ -76,6 +76,12 @@ impl Clients {
         let (began, schedule) = (queue.now(), vec![Vec::new(); 22 * TICKS_IN_SECOND]);
         let (tick, tries, flood, extra, stalls) = Default::default();
         Self { worker, queue, shape, began, tick, schedule, tries, random: 1, flood, extra, stalls }
+    }
+
+    fn with_long_ring(shape: Shape) -> Self {
+        let mut clients = Self::new(shape);
+        clients.queue.ring_slots = LONG_RING_SLOTS;
+        clients
     }
 
     /// Opens flows that would bring so many percent of the worker's best.
@@ -149,7 +155,7 @@ impl Clients {
 
     fn send(&mut self, subscriber: u64, packets: usize) {
         let (ring, sent_at) = (&mut self.queue.ring, self.began + TICK * self.tick as u32);
-        ring.resize((ring.len() + packets).min(RING_SLOTS), [subscriber, sent_at.as_nanos()]);
+        ring.resize((ring.len() + packets).min(self.queue.ring_slots), [subscriber, sent_at.as_nanos()]);
     }
 
     fn below(&mut self, bound: usize) -> usize {
@@ -171,7 +177,10 @@ impl Outcome {
 
 /// Twice as many flows come as the worker can carry. The first seconds are spent on those that it let in before it knew.
 fn check_surge(shape: Shape, least_percent: usize, loses_one_in: usize) {
-    let mut clients = Clients::new(shape);
+    check_surge_at(Clients::new(shape), least_percent, loses_one_in);
+}
+
+fn check_surge_at(mut clients: Clients, least_percent: usize, loses_one_in: usize) {
     clients.run(4, 70);
     clients.run(4, 200);
     let surge = clients.run(6, 200);
@@ -192,6 +201,13 @@ fn a_surge_of_short_flows_costs_only_the_excess() {
 #[test]
 fn a_surge_of_flows_that_last_over_a_second_costs_only_the_excess() {
     check_surge(LONG, 90, 10_000);
+}
+
+#[test]
+fn a_long_ring_does_not_make_live_flows_wait_behind_a_surge() {
+    for shape in [SHORT, LONG] {
+        check_surge_at(Clients::with_long_ring(shape), 90, 10_000);
+    }
 }
 
 /// Nothing shows what a flow will cost until nearly a second after it is let in, so admission still swings a little.
@@ -264,6 +280,20 @@ fn a_false_alarm_costs_usual_traffic_nothing() {
     let outcome = clients.run(1, 60);
     assert!(outcome.lost == 0 && !outcome.has_refusals(), "{outcome:?}");
     assert!(!has_been_overloaded(&clients.worker));
+}
+
+/// Each round is followed by a stall, as when the CPU's sibling is busy. One subscriber is over its share, but is not heavy.
+#[test]
+fn a_slow_spell_that_the_ring_can_hold_costs_nobody_anything() {
+    for (rounds, stall_us) in [(40, 460), (300, 125)] {
+        let mut clients = Clients::with_long_ring(SHORT);
+        clients.flood = 1;
+        clients.run(4, 78);
+        clients.stalls = vec![Duration::from_micros(stall_us); rounds];
+        let outcome = clients.run(1, 78);
+        assert!(outcome.lost == 0 && !outcome.has_refusals(), "{rounds}: {outcome:?}");
+        assert!(dropped(&clients.worker) == [0, 0] && !has_been_overloaded(&clients.worker), "{rounds}");
+    }
 }
 
 /// The flood alone is from half of what the worker can process to nearly twice that.
