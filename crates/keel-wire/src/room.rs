@@ -1,5 +1,7 @@
 //! How much input may wait in a socket, or in a lane between nodes.
 
+use keel_memory::Cache;
+
 use crate::rings::READ;
 
 /// Room for every window of batches that peers may have in flight, and for a few milliseconds of packets.
@@ -11,5 +13,5 @@ pub(crate) const SMALL_SOCKET_BUFFER: usize = 128 << 10;
 pub(crate) const DATAGRAMS_IN_READ: usize = READ;
 /// Frames that may be on their way from one thread to another.
 pub(crate) const PASSED_ON: usize = 512;
-/// The buffers of one read, and of what it has passed on.
-pub(crate) const BUFFERS_KEPT_BY_LANE: usize = DATAGRAMS_IN_READ + 3 * READ + PASSED_ON;
+/// The buffers of one read, of what it has passed on, and those that it keeps to send in.
+pub(crate) const BUFFERS_KEPT_BY_LANE: usize = DATAGRAMS_IN_READ + 3 * READ + PASSED_ON + Cache::CAPACITY;

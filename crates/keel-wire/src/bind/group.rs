@@ -82,8 +82,10 @@ impl Group {
         }
         // Frames between workers are in their queue, or just taken from it, or wait for the end of the round to be put in it.
         let passed = wire.frames_between_workers(workers) + 2 * READ + FRAMES_IN_ROUND;
-        let needed =
-            |slots| in_rings(settings, slots, &interfaces) + workers * (wire.spare_buffers() + passed);
+        let needed = |slots| {
+            in_rings(settings, slots, &interfaces)
+                + workers * (wire.spare_buffers() + passed + Cache::CAPACITY)
+        };
         let mut slots = Slots::even(settings);
         // With no steering, BFD would wait behind that many more packets.
         if wire.memif.as_ref().is_some_and(|memif| memif.steered && memif.ring_slots.is_none()) {

@@ -71,7 +71,7 @@ pub(crate) fn attach(settings: &Settings, group: &Group) -> Result<(Vec<Share>, 
             None => Waker::Bell(bell.clone()),
         };
         let receivers = Receivers::new(receivers, waker).with_spares_in(pool);
-        Ok(Share { receivers, senders: Senders::new(senders, group.mtu), bell })
+        Ok(Share { receivers, senders: Senders::new(senders, group.mtu).with_spares_in(pool), bell })
     };
     let mut shares = queues.into_iter().zip(bells).enumerate().map(share).collect::<Result<Vec<_>>>()?;
     let control = shares.pop().expect("there is one more than there are workers");

@@ -138,7 +138,11 @@ impl Lane {
     /// kernel's filter, which keeps junk from crowding out the members' datagrams.
     pub fn receive(&mut self, sorted: &mut Sorted<'_, impl Screen>) -> (Time, bool) {
         let Self { receivers, passed_on, station, .. } = self;
-        sorted.datagrams.drain(..).for_each(|datagram| receivers.free(datagram));
+        sorted
+            .datagrams
+            .drain(..)
+            .filter_map(|it| station.senders.reuse(it))
+            .for_each(|it| receivers.free(it));
         let (mut earliest, mut more, overflows) = (Time::NEVER, false, receivers.overflows());
         for _ in 0..receivers.reads_in_ring() {
             let arrived;

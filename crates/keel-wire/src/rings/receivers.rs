@@ -178,6 +178,12 @@ impl Receivers {
         }
     }
 
+    /// Frees those frames into another cache than their rings'.
+    #[inline]
+    pub(super) fn free_into(&mut self, cache: &mut Cache) {
+        self.rings.iter_mut().for_each(|ring| cache.free_all(&mut ring.burst));
+    }
+
     /// Frees a frame that was [given away](Self::drain).
     pub(crate) fn free(&mut self, frame: Buffer) {
         if let Some(ring) = self.rings.first_mut() {
