@@ -218,10 +218,11 @@ fn a_surge_of_flows_that_begin_with_a_long_pause_costs_live_flows_little() {
 
 /// The ring would overflow long before a backlog had stood.
 fn check_start_of_surge(percent: usize) {
-    let mut clients = Clients::new(SHORT);
-    clients.run(4, 70);
-    let first = clients.run(1, percent);
-    assert!(first.lost < first.sent / 1000, "live flows suffer: {first:?}");
+    for mut clients in [Clients::new(SHORT), Clients::with_long_ring(SHORT)] {
+        clients.run(4, 70);
+        let first = clients.run(1, percent);
+        assert!(first.lost < first.sent / 1000, "live flows suffer: {first:?}");
+    }
 }
 
 #[test]
@@ -294,6 +295,18 @@ fn a_slow_spell_that_the_ring_can_hold_costs_nobody_anything() {
         assert!(outcome.lost == 0 && !outcome.has_refusals(), "{rounds}: {outcome:?}");
         assert!(dropped(&clients.worker) == [0, 0] && !has_been_overloaded(&clients.worker), "{rounds}");
     }
+}
+
+/// As after a takeover, or a second after any loss, when the clients try again. The worker has time for them all.
+#[test]
+fn more_new_flows_than_usual_are_not_refused_for_a_ripple_in_the_ring() {
+    let mut clients = Clients::with_long_ring(LONG);
+    clients.extra = 10;
+    clients.run(4, 15);
+    clients.stalls = [vec![Duration::from_micros(800); 4], vec![Duration::ZERO; 4000]].concat();
+    let outcome = clients.run(1, 25);
+    assert!(clients.stalls.is_empty() && outcome.lost == 0, "{outcome:?}");
+    assert!(!outcome.has_refusals() && !has_been_overloaded(&clients.worker), "{outcome:?}");
 }
 
 /// The flood alone is from half of what the worker can process to nearly twice that.
