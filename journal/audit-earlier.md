@@ -133,7 +133,7 @@ The load was light between the floods, about 55,000 packets/s. **It found no bre
 It did not cover hairpins, ICMP, three copies, zones, I/O threads, or delay between nodes.
 
 ## The check after the fixes
-This was independent: `audit/run`, against the frozen [list of promises](../audit/promises.md). It had 34 labs, 231 episodes and 30 M packets, of which the client missed none. Two or three labs ran at once, on a
+This was independent: `audit/run`, against the frozen [list of promises](audit-promises-of-0.2.0.md). It had 34 labs, 231 episodes and 30 M packets, of which the client missed none. Two or three labs ran at once, on a
 busy machine. Fixes were still being made, and **no run was on the last commit**.
 
 | Programs | Commit |
@@ -718,7 +718,7 @@ B1 held wherever it was checked. The longest outage outside `three` was 10.6 s, 
 | first | `io` | 1217904603 | 8 | 3 | G5 2 |
 
 ## The check of 0.2.0
-This was independent. It began at `ae31062` and was repeated on the final code, `5ab6cd8`. [The list of promises](../audit/promises.md#added-in-020) has fourteen new rows.
+This was independent. It began at `ae31062` and was repeated on the final code, `5ab6cd8`. [The list of promises](audit-promises-of-0.2.0.md#added-in-020) has fourteen new rows.
 The final code had 13 labs, 82 episodes and 13.5 M packets, one lab at a time on six CPUs, at a load of 9 to 32. The earlier labs ran up to three at a time, at a load of up to 93. The client missed no packet.
 
 **On the final code no flow changed its mapping, shared a port or let in what was forbidden. Twelve labs had no breach. `tight` failed, because the checker left a member of etcd paused.** No failed run is left out. Once the checker woke that member, `tight` ran again with the same seed on the same programs, and had no breach.

@@ -1,7 +1,7 @@
 # The check of classes, growth, IPv6, DPDK and etcd's members
 
 This check was independent. It began at `11e2583b`, and most of it ran on `6543f5ca`: ten labs, 60 episodes and 7.8 M packets, two labs at a time on a busy machine.
-**No later commit was checked.** [The promises](../audit/promises.md#added-in-020) have five new rows. [Earlier checks](audit-earlier.md) have a page of their own.
+**No later commit was checked.** [The promises](audit-promises-of-0.2.0.md#added-in-020) have five new rows. [Earlier checks](audit-earlier.md) have a page of their own.
 
 No client saw a mapping change, a port shared, a forbidden packet pass, or `keel who` name the wrong subscriber. Nine of the ten labs had no breach.
 **The tenth, and one seed of the simulator, are not explained.** No failed run was repeated or left out.

@@ -2,7 +2,7 @@
 
 The unmodified release programs, on a busy machine. **52 labs, 436 episodes and 65 million packets**: 2.4 M flows, 2.1 M fragments, 902,000 ICMP errors and 447,000 hairpins.
 56 of the episodes were storms, each of several faults in a row. `votes` is counted apart. The default set ran twice, in 12.7 and 13.3 minutes; the other runs had three CPUs and other `--episodes`.
-The harness grew meanwhile, so the earlier runs lack some checks. The rows are those of [promises.md](../audit/promises.md); any that is not here was not checked.
+The harness grew meanwhile, so the earlier runs lack some checks. The rows are those of [promises.md](audit-promises-of-0.2.0.md); any that is not here was not checked.
 
 ## Broken
 Those that are still open have tests in `../open-bugs/cases/`, and those that are mended a file in `../journal/bugs/`.

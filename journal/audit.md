@@ -14,7 +14,7 @@ Each lab had four shared CPUs, where it needs six. So there was little calm time
 | `--wire dpdk takeover`: **expiry** 1 | A UDP flow let in a packet from its own far end 4.2 s after its timeout of 12 s | **Open.** A kill, and a stall with a crash, came while it was idle. Keel counted at least two `shard_outages` in the run, and one gives its flows their whole timeout again. That would explain it, but the judge found no gap of over 150 ms in those episodes, beyond the client's own stalls. Not proved |
 
 ## What is promised, and how it was checked
-The list is from the brief and the manual. [The promises](../audit/promises.md) has the rows' full words.
+The list is from the brief and the manual. [The promises](audit-promises-of-0.2.0.md) has the rows' full words.
 
 | Promise | How | Found |
 |---|---|---|
@@ -119,7 +119,7 @@ These batches of 100 seeds held. That from 1247663733000, with `--classes`, ende
 # The check of NAT64, moves by load, admission and changes on trial
 
 This check was independent. It had 14 labs, 53 episodes and 8.8 M packets, and 8,350 fresh seeds of the simulator. Three labs ran on the code of `ec92ddf8`, and eleven on `8f40e55c`.
-**No later commit was checked.** [The promises](../audit/promises.md#added-in-020) have five new rows. [The check before](audit-of-classes.md) and [earlier ones](audit-earlier.md) have pages of their own.
+**No later commit was checked.** [The promises](audit-promises-of-0.2.0.md#added-in-020) have five new rows. [The check before](audit-of-classes.md) and [earlier ones](audit-earlier.md) have pages of their own.
 
 No client saw a mapping change, a port shared, a counter behind, a forbidden packet pass, or `keel who` name the wrong subscriber. No seed failed.
 **The promise of a takeover in 300 ms was broken.** Ten labs had no breach. No failed run was repeated or left out.
