@@ -9,6 +9,7 @@
 //! | `block_log` · `steering` | Who held each block of ports · routes to the shards' owners |
 //! | `config` · `service` | Its sections of the configuration · what a worker runs |
 //! | `plan` · `template` | Its settings and its records, as the runtime sees them · the operator's text for syslog |
+//! | `spreadsheet` | The operator's CSV |
 
 // These panic on a closed pipe. Use `output::say!` and `output::complain`.
 #![cfg_attr(not(test), deny(clippy::print_stdout, clippy::print_stderr))]
@@ -21,6 +22,7 @@ pub mod config;
 mod node;
 mod plan;
 mod service;
+mod spreadsheet;
 pub mod steering;
 mod template;
 

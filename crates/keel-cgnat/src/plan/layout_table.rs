@@ -5,10 +5,11 @@ use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::StringRecord;
 use keel_functions::{AddressRange, ClassSettings, PortLayout};
 
-const DELIMITERS: [char; 3] = [',', ';', '\t'];
+use crate::spreadsheet::Spreadsheet;
+
 /// What each column may be called, without case, spaces or punctuation. A table with no header has them in this order.
 const TITLES: [&[&str]; 4] = [
     &["inside", "insideaddress", "insideip", "subscriber", "private", "privateip", "internal", "internalip"],
@@ -20,7 +21,7 @@ const TITLES: [&[&str]; 4] = [
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Row {
     inside: Ipv4Addr,
-    line: u64,
+    line: usize,
     external: Ipv4Addr,
     first_port: u16,
     ports: u32,
@@ -36,9 +37,7 @@ pub(crate) fn read_into(class: &mut ClassSettings, folder: &Path) -> Result<()> 
 }
 
 fn read(bytes: &[u8]) -> Result<Vec<PortLayout>> {
-    let (text, _, is_damaged) = encoding_rs::UTF_8.decode(bytes);
-    ensure!(!is_damaged, "it is not text in UTF-8; save it as \"CSV UTF-8\"");
-    let mut rows = rows(&text.replace("\r\n", "\n").replace('\r', "\n"))?;
+    let mut rows = rows(&Spreadsheet::decode(bytes)?)?;
     ensure!(!rows.is_empty(), "it has no subscriber");
     rows.sort_unstable();
     if let Some([one, other]) = rows.array_windows().find(|[one, other]| one.inside == other.inside) {
@@ -78,30 +77,47 @@ fn follows(one: Ipv4Addr, next: Ipv4Addr) -> bool {
     one.to_bits().checked_add(1) == Some(next.to_bits())
 }
 
-fn rows(text: &str) -> Result<Vec<Row>> {
-    let delimiter = text.chars().find(|it| DELIMITERS.contains(it)).unwrap_or(',') as u8;
-    let mut reader = ReaderBuilder::new();
-    reader.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
-    let (mut columns, mut rows) = (None, Vec::new());
-    for cells in reader.from_reader(text.as_bytes()).into_records() {
-        let cells = cells?;
-        // The reader's position is before any empty lines that it has skipped.
-        let start = cells.position().expect("it was read");
-        let skipped = text.as_bytes()[start.byte() as usize..].iter().take_while(|&&it| it == b'\n').count();
-        let line = start.line() + skipped as u64;
-        match columns {
-            _ if cells.iter().all(str::is_empty) => {}
-            None if cells.iter().all(|it| it.parse::<Ipv4Addr>().is_err()) => columns = Some(header(&cells)?),
-            _ => {
-                let columns = *columns.get_or_insert([0, 1, 2, 3]);
-                rows.push(row(&cells, columns, line).with_context(|| format!("line {line}"))?);
+fn rows(sheet: &Spreadsheet) -> Result<Vec<Row>> {
+    let count_addresses = |records: &Vec<(usize, StringRecord)>| {
+        records.iter().flat_map(|(_, cells)| cells).filter(|it| address(it).is_ok()).count()
+    };
+    let records =
+        sheet.readings().map(|(_, records)| records).max_by_key(count_addresses).unwrap_or_default();
+    let titles = records.iter().find_map(|(line, cells)| Some((*line, header(cells)?)));
+    let (first, columns) = titles.unwrap_or((0, [0, 1, 2, 3]));
+    let mut rows = Vec::new();
+    for (line, cells) in
+        records.iter().filter(|(_, it)| !is_blank(it, columns) && header(it) != Some(columns))
+    {
+        let has_digits =
+            |&at: &usize| cells.get(at).is_some_and(|it| it.trim().starts_with(char::is_numeric));
+        match columns.iter().any(has_digits) {
+            _ if *line < first => ensure!(
+                cells.iter().filter(|it| address(it).is_ok()).count() < 2,
+                "line {line}: it stands above the header; move it below"
+            ),
+            false if rows.is_empty() && titles.is_none() => {
+                bail!("its header must have each of `inside`, `external`, `first_port` and `last_port` once")
             }
+            _ => rows.push(row(cells, columns, *line).with_context(|| format!("line {line}"))?),
         }
     }
     Ok(rows)
 }
 
-fn header(cells: &StringRecord) -> Result<[usize; 4]> {
+/// Whether a line is empty or a comment. In a first column of notes, `#` may begin a row's number.
+fn is_blank(cells: &StringRecord, columns: [usize; 4]) -> bool {
+    let is_empty = |at| cells.get(at).is_none_or(|it| it.trim().is_empty());
+    (0..cells.len()).all(is_empty)
+        || cells[0].trim().starts_with('#') && (columns.contains(&0) || columns.into_iter().all(is_empty))
+}
+
+fn address(cell: &str) -> Result<Ipv4Addr> {
+    let text = cell.trim();
+    text.trim_end_matches("/32").parse().map_err(|_| anyhow!("`{text}` is no IPv4 address"))
+}
+
+fn header(cells: &StringRecord) -> Option<[usize; 4]> {
     let titles = Vec::from_iter(
         cells.iter().map(|it| it.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "")),
     );
@@ -110,17 +126,17 @@ fn header(cells: &StringRecord) -> Result<[usize; 4]> {
         places.next().filter(|_| places.next().is_none()).map(|(place, _)| place)
     };
     match TITLES.map(column) {
-        [Some(inside), Some(external), Some(first), Some(last)] => Ok([inside, external, first, last]),
-        _ => bail!("its header must have each of `inside`, `external`, `first_port` and `last_port` once"),
+        [Some(inside), Some(external), Some(first), Some(last)] => Some([inside, external, first, last]),
+        _ => None,
     }
 }
 
-fn row(cells: &StringRecord, columns: [usize; 4], line: u64) -> Result<Row> {
-    let [inside, external, first, last] = columns.map(|at| cells.get(at).unwrap_or_default());
-    let address =
-        |text: &str| text.trim_end_matches("/32").parse().map_err(|_| anyhow!("`{text}` is no IPv4 address"));
+fn row(cells: &StringRecord, columns: [usize; 4], line: usize) -> Result<Row> {
+    let [inside, external, first, last] = columns.map(|at| cells.get(at).unwrap_or_default().trim());
     let port = |text: &str| {
-        text.parse::<u16>()
+        text.strip_suffix(".0")
+            .unwrap_or(text)
+            .parse::<u16>()
             .ok()
             .filter(|&it| it > 0)
             .ok_or_else(|| anyhow!("`{text}` is no port from 1 to 65535"))
@@ -165,6 +181,15 @@ mod tests {
             format!("\"Private IP\"\tPublic IP\tStart port\tEnd port\n{}", body.replace(',', "\t")),
             body.trim_end().to_owned(),
             reordered.collect(),
+            format!("sep=;\r\n{}", CLEAN.replace(',', ";")),
+            format!("\"sep=|\"|||\n{}", body.replace(',', "|")),
+            format!("Layout, from 8 January\n# By hand\n{}", CLEAN.replace(',', ";")),
+            format!("# Pool: 198.18.1.0/24\n{body}#100.64.0.7,198.18.1.7,1,2\n"),
+            format!(
+                "{header}\n{}",
+                body.replace("5999", "5999.0").replace("100.64.0.9", &format!("{header}\n100.64.0.9"))
+            ),
+            format!("case,{header}\n# Added later\n{}", body.replace("100.64", "#7,100.64")),
         ] {
             assert_eq!(read(text.as_bytes()).unwrap(), read(CLEAN.as_bytes()).unwrap(), "{text:?}");
         }
@@ -178,6 +203,10 @@ mod tests {
             (format!("{CLEAN}100.64.0.7,198.18.1.7,9"), "line 7: `` is no port"),
             (CLEAN.replace("external", "subscriber"), "its header must have"),
             (String::new(), "it has no subscriber"),
+            (format!("sep=,\n{CLEAN}100.64.0.7,198.18.1.7,9"), "line 8: `` is no port"),
+            (format!("100.64.0.7,198.18.1.7,1,2\n{CLEAN}"), "line 1: it stands above the header"),
+            (format!("case,{}", CLEAN.replace("100.64", "#7,100.640")), "line 2: `100.640.0.0` is no"),
+            ("100.64.0.777,198.18.1.777,1,2\n100.64.0.7,198.18.1.7,1,2".to_owned(), "line 1: `100.64.0.777`"),
         ] {
             let error = format!("{:#}", read(text.as_bytes()).unwrap_err());
             assert!(error.contains(words), "{error}");

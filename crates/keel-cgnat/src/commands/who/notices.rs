@@ -3,11 +3,13 @@
 //! Each format says which field is the address, the port and the time. A notice that lacks one, or has two, is refused.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::StringRecord;
 use jiff::tz::TimeZone;
 use serde_json::Value;
 
 use super::question::{Clock, Question};
 use super::sheet::{Row, external};
+use crate::spreadsheet::Spreadsheet;
 
 /// `None` if the text is in none of those formats.
 pub(super) fn read(text: &str, clock: &Clock) -> Option<Result<Vec<Row>>> {
@@ -17,12 +19,20 @@ pub(super) fn read(text: &str, clock: &Clock) -> Option<Result<Vec<Row>>> {
     if text.contains("<Infringement") {
         return Some(acns(text, clock));
     }
-    let mut table = csv::Reader::from_reader(text.as_bytes());
-    let titles = table.headers().ok()?.clone();
-    let has = |title: &str| titles.iter().any(|it| it == title);
-    let prefix =
-        ["src_", ""].into_iter().find(|it| ["ip", "asn", "geo"].iter().all(|end| has(&format!("{it}{end}"))));
-    prefix.filter(|_| titles.get(0) == Some("timestamp")).map(|prefix| shadowserver(table, prefix, clock))
+    let is_encoded = |line: &str| line.trim().eq_ignore_ascii_case("Content-Transfer-Encoding: base64");
+    if text.lines().any(is_encoded) {
+        return Some(Err(anyhow!("it is a mail with a part in base64; save the notice by itself")));
+    }
+    let sheet = Spreadsheet::decode(text.as_bytes()).ok()?;
+    sheet.readings().find_map(|(_, records)| {
+        let mut records = records.iter().filter(|(_, cells)| !cells.as_slice().trim().is_empty());
+        let titles =
+            Vec::from_iter(records.next()?.1.iter().map(|it| it.trim().to_lowercase().replace(' ', "_")));
+        let has = |title: &str| titles.iter().filter(|it| *it == title).count() == 1;
+        let is_prefix = |it: &&str| ["ip", "asn", "geo"].iter().all(|end| has(&format!("{it}{end}")));
+        let prefix = ["src_", ""].into_iter().find(is_prefix).filter(|_| has("timestamp"))?;
+        Some(shadowserver(&titles, records, prefix, clock))
+    })
 }
 
 fn row(
@@ -98,14 +108,23 @@ fn acns(text: &str, clock: &Clock) -> Result<Vec<Row>> {
 }
 
 /// The columns of the reported host begin with `prefix`. Its times are in UTC, and do not say so.
-fn shadowserver(mut table: csv::Reader<&[u8]>, prefix: &str, clock: &Clock) -> Result<Vec<Row>> {
-    let (titles, clock) = (table.headers()?.clone(), Clock { zone: Some(TimeZone::UTC), ..clock.clone() });
-    let mut rows = Vec::new();
-    for cells in table.records() {
-        let cells = cells.context("it has the header of a report of Shadowserver's")?;
-        let line = cells.position().map_or(0, |it| it.line() as usize);
-        let cell =
-            |title: &str| cells.get(titles.iter().position(|it| it == title)?).filter(|it| !it.is_empty());
+fn shadowserver<'a>(
+    titles: &[String],
+    records: impl Iterator<Item = &'a (usize, StringRecord)>,
+    prefix: &str,
+    clock: &Clock,
+) -> Result<Vec<Row>> {
+    let (clock, mut rows) = (Clock { zone: Some(TimeZone::UTC), ..clock.clone() }, Vec::new());
+    for &(line, ref cells) in records {
+        ensure!(
+            cells.len() == titles.len(),
+            "line {line} has {} cells, and the header of this report of Shadowserver's has {}",
+            cells.len(),
+            titles.len()
+        );
+        let cell = |title: &str| {
+            cells.get(titles.iter().position(|it| it == title)?).map(str::trim).filter(|it| !it.is_empty())
+        };
         let note = |title: &str| Some((title.to_owned(), cell(title)?.to_owned()));
         let notes = ["infection", "tag"].into_iter().filter_map(note).collect();
         let asked = [cell(&format!("{prefix}ip")), cell("timestamp")].map(Option::unwrap_or_default);
@@ -148,7 +167,13 @@ mod tests {
             &Clock::default(),
         )
         .unwrap();
-        for text in [XARF_4, XARF_3, ACNS, SINKHOLE, SCAN] {
+        let saved = [
+            format!("sep=,\n{SINKHOLE}"),
+            format!("sep=;\n{};;;;;;\n", SCAN.replace(',', ";")),
+            "\nIP\t Port\tTag\tTimestamp\tASN\tGeo\n198.18.0.7\t5000.0\t007\t2027-01-31 17:59:07\t\t\n \n"
+                .to_owned(),
+        ];
+        for text in [XARF_4, XARF_3, ACNS, SINKHOLE, SCAN, &saved[0], &saved[1], &saved[2]] {
             let rows = rows(text).unwrap();
             assert!(
                 matches!(&rows[..], [row] if row.question == asked && row.notes[0].1 == "007"),
@@ -171,6 +196,7 @@ mod tests {
             (ACNS, "xmlns=", "xmlns=3D"),
             (SINKHOLE, ",80,", ",80,,"),
             (SCAN, "5000", "70000"),
+            (SCAN, SCAN, "Subject: 007\r\nContent-Transfer-Encoding: base64\r\n\r\nPEluZnJpbmdlbWVudD4=\r\n"),
         ] {
             assert!(rows(&text.replace(right, wrong)).is_err(), "{wrong}");
         }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use csv::{ReaderBuilder, StringRecord};
+use csv::StringRecord;
 
 use super::question::{Clock, Question};
 use super::time;
 use crate::block_log::Subject;
+use crate::spreadsheet::{DELIMITERS, Spreadsheet};
 
-const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 const ERRORS_SHOWN: usize = 10;
 /// What a title may call the external end.
 const OUR_END: [&str; 5] = ["client", "external", "public", "source", "src"];
@@ -185,12 +185,10 @@ impl<'a> Header<'a> {
 
 /// Reads all the questions, or none. `notes` are the titles of further columns that are no part of them.
 pub(super) fn read(bytes: &[u8], clock: &Clock, notes: &[String]) -> Result<Vec<Row>> {
-    let (text, _, is_damaged) = encoding_rs::UTF_8.decode(bytes);
-    ensure!(!is_damaged, "it is not text in UTF-8; save it as \"CSV UTF-8\"");
-    let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    let rows = DELIMITERS.iter().find_map(|&delimiter| table(&text, delimiter, clock, notes));
+    let sheet = Spreadsheet::decode(bytes)?;
+    let rows = sheet.readings().find_map(|(delimiter, records)| table(&records, delimiter, clock, notes));
     let (mut questions, mut errors) = (Vec::new(), Vec::new());
-    for (line, row) in rows.unwrap_or_else(|| list(&text, clock)) {
+    for (line, row) in rows.unwrap_or_else(|| list(&sheet.text, clock)) {
         row.map_or_else(|why| errors.push(format!("line {line}: {why}")), |row| questions.push(row));
     }
     let count = errors.len();
@@ -206,21 +204,12 @@ pub(super) fn read(bytes: &[u8], clock: &Clock, notes: &[String]) -> Result<Vec<
 type Rows = Vec<(usize, Result<Row, String>)>;
 
 /// `None` if it has no header with this delimiter.
-fn table(text: &str, delimiter: char, clock: &Clock, notes: &[String]) -> Option<Rows> {
-    let reader = ReaderBuilder::new()
-        .delimiter(delimiter as u8)
-        .has_headers(false)
-        .flexible(true)
-        .from_reader(text.as_bytes());
-    let numbered = |cells: StringRecord| {
-        // The reader's position is before any empty lines that it has skipped.
-        let start = cells.position().expect("it was read");
-        let skipped =
-            text.as_bytes()[start.byte() as usize..].iter().take_while(|&&byte| byte == b'\n').count();
-        (start.line() as usize + skipped, cells)
-    };
-    let records: Vec<_> =
-        reader.into_records().map(|cells| cells.map(numbered)).collect::<Result<_, _>>().ok()?;
+fn table(
+    records: &[(usize, StringRecord)],
+    delimiter: char,
+    clock: &Clock,
+    notes: &[String],
+) -> Option<Rows> {
     let (first, header) =
         records.iter().find_map(|(line, cells)| Some((*line, Header::read(cells, notes)?)))?;
     let header = match header {
@@ -342,6 +331,8 @@ mod tests {
             &format!("{clean}# All are in 198.18.0.0/24, as is 198.18.0.9\n"),
             "# 198.18.0.0/24\n198.18.0.7 5000 1799401430\n198.18.0.8 1799401430\n",
             &clean.replace('\n', "\r").replace(',', " | "),
+            &format!("sep=^\r\n{}", clean.replace(',', "^")),
+            "sep=;\n198.18.0.7;5000;1799401430\n198.18.0.8;;1799401430\n",
             "\u{feff}Request 7;;\r\n\r\nDate;Time (UTC);Dest IP;Source IP;Src. Port\r\n\
              08.01.2027;09:43:50;192.0.2.1;198.18.0.7;5000\r\n;;;;\r\n08.01.2027;09:43:50;192.0.2.1;198.18.0.8\u{a0}",
             "IP\tTimestamp\tTZ\n198.18.0.7:5000\t2027-01-08 10:43:50\t+01:00\n198.18.0.8\t2027-01-08 09:43:50\tUTC\n",
