@@ -171,7 +171,9 @@ impl Page {
                 (blocks.len() > BLOCKS_SHOWN)
                     .then(|| format!("and {} more blocks", blocks.len() - BLOCKS_SHOWN)),
             );
-            add("External", format!("{address}, ports {}", shown.join(", ")));
+            let ports =
+                if shown.is_empty() { "no port".to_owned() } else { format!("ports {}", shown.join(", ")) };
+            add("External", format!("{address}, {ports}"));
         }
         room.free_blocks
             .inspect(|free| add("Blocks", format!("{} held, and {free} free for it", room.blocks)));

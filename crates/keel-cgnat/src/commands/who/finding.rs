@@ -98,7 +98,10 @@ impl Finding {
     pub fn lines(&self) -> Vec<String> {
         let Answer { holders, possible_holders, gap } = &self.answer;
         let (subject, when, mut lines) = (self.question.subject, self.question.when(), Vec::new());
-        let ports = |it: &Holding| format!("{}:{}-{}", it.address, it.first_port, it.last_port);
+        let ports = |&Holding { address, first_port, last_port, .. }: &Holding| match last_port {
+            0 => format!("{address} without a port (for tunnels, and pings with identifier 0)"),
+            _ => format!("{address}:{first_port}-{last_port}"),
+        };
         for (place, holding @ Holding { subscriber, since, until, .. }) in holders.iter().enumerate() {
             let until = until.map_or(String::new(), |until| format!(" until {until}"));
             lines.push(format!("{subscriber} had {} from {since}{until}", ports(holding)));
@@ -127,5 +130,29 @@ impl Finding {
             lines.push(format!("{nothing} {when}. The log is whole for that time."));
         }
         lines
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::question::Clock;
+    use super::*;
+
+    /// A tunnel that outlasts its 1:1 NAT keeps port 0, which is then logged by itself.
+    #[test]
+    fn an_address_that_was_held_without_a_port_is_not_said_to_have_had_one() {
+        let (subscriber, address) = ([100, 64, 0, 7].into(), [198, 18, 0, 1].into());
+        let since = Timestamp::UNIX_EPOCH;
+        let holding =
+            |last_port| Holding { subscriber, since, until: None, address, first_port: 0, last_port };
+        let answer = Answer { holders: vec![holding(u16::MAX), holding(0)], ..Answer::default() };
+        let question = Question::now(Subject::subscriber("100.64.0.7").unwrap(), &Clock::default());
+        assert_eq!(
+            Finding::new(question, answer).lines(),
+            [
+                "100.64.0.7 had 198.18.0.1:0-65535 from 1970-01-01T00:00:00Z",
+                "100.64.0.7 had 198.18.0.1 without a port (for tunnels, and pings with identifier 0) from 1970-01-01T00:00:00Z"
+            ]
+        );
     }
 }
