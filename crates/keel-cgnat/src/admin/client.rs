@@ -1,6 +1,6 @@
 //! Asks a whole cluster about the NAT's flows, addresses and log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Census, Location, Measure, Request, Response, ShardCounts, Weight};
+use super::several::Several;
 use crate::block_log::{
     Count, Excerpt, FindReports, Found, Located, NO_LOG, Present, Search, Subject, Tally, folder_name,
     medians, read_calendar,
@@ -97,18 +98,18 @@ impl Client {
         self.0.flows_of_shard(summary, shard, visit).await && are_flows
     }
 
-    /// By the newest policy that any node has. Nothing is taken from the operator's own file.
-    pub(crate) async fn locate(&self, summary: &Summary, subject: Subject) -> Result<Location> {
-        let requests = self.members().iter().map(|node| (&*node.name, Request::Locate(subject)));
-        let locations =
-            self.ask_functions(summary, requests).await.into_values().filter_map(|answer| match answer {
-                Response::Locate(location) => Some(location),
-                _ => None,
-            });
-        // An address never leaves its shard, even when it leaves the pool.
-        locations
-            .max_by_key(|it| (it.search.is_some(), it.policy))
-            .context("no node answers; see `keel status`")
+    /// Where each subject belongs, by the newest policy that any node has. Nothing is taken from the operator's own file.
+    pub(crate) async fn locate(&self, summary: &Summary, subjects: &[Subject]) -> Result<Vec<Location>> {
+        let mut all = vec![None; subjects.len()];
+        let take = |at: usize, answer| {
+            let Response::Locate(location) = answer else { return None };
+            // An address never leaves its shard, even when it leaves the pool.
+            all[at] = all[at].into_iter().chain([location]).max_by_key(|it| (it.search.is_some(), it.policy));
+            Some(Ok(()))
+        };
+        let requests = || subjects.iter().copied().map(Request::Locate).collect();
+        self.search_files(summary, SEARCH_PATIENCE, requests, take).await;
+        all.into_iter().collect::<Option<_>>().context("no node answers; see `keel status`")
     }
 
     /// How the calendar of each of `shards` stands beside this machine's and most nodes', by each node that takes itself for the owner.
@@ -142,44 +143,64 @@ impl Client {
         (0..shards.len()).map(of_shard).collect()
     }
 
-    /// Where the nodes' files have `subject` around `times`, and the nodes that could not be searched.
+    /// Where the nodes' files have each subject around its times, and the nodes that could not be searched.
     pub async fn logged_blocks(
         &self,
         summary: &Summary,
-        subject: Subject,
-        times: &RangeInclusive<u64>,
-    ) -> (Located, Vec<String>) {
-        let (mut located, mut silent) = (Located::default(), Vec::new());
-        for window in Located::windows(subject, times) {
-            if located.blocks.is_empty() {
-                let request = || vec![Request::LoggedBlocks { subject, times: window.clone() }];
-                let take = |_, answer| match answer {
-                    Response::LoggedBlocks(found) => Some(found.map(|found| located.merge(found))),
-                    _ => None,
-                };
-                silent = self.search_files(summary, search_patience(&window), request, take).await;
-            }
+        subjects: &[(Subject, RangeInclusive<u64>)],
+    ) -> (Vec<Located>, Vec<String>) {
+        let (mut all, mut silent) = (vec![Located::default(); subjects.len()], Vec::new());
+        for attempt in 0..Located::ATTEMPTS {
+            let (mut unknown, windows) = Located::wanted(&mut all, subjects, attempt);
+            let Some(patience) = windows.iter().map(|(_, it)| search_patience(it)).max() else { break };
+            let take = |at: usize, answer| match answer {
+                Response::LoggedBlocks(found) => Some(found.map(|found| unknown[at].merge(found))),
+                _ => None,
+            };
+            silent = self.search_log(summary, patience, Several::LoggedBlocks(windows), take).await;
         }
-        (located, silent)
+        (all, silent)
     }
 
     /// What the nodes' files have for each search, and the nodes that could not be searched.
     pub async fn block_events(
         &self,
         summary: &Summary,
-        searches: &[Search],
-        times: &RangeInclusive<u64>,
+        searches: &[(Search, RangeInclusive<u64>)],
     ) -> (Vec<Excerpt>, Vec<String>) {
-        let mut excerpts = Vec::from_iter(searches.iter().map(|_| Excerpt::default()));
-        let requests =
-            || searches.iter().map(|&search| Request::BlockEvents { search, times: times.clone() }).collect();
-        let silent =
-            self.search_files(summary, search_patience(times), requests, |at, answer| match answer {
+        let (mut excerpts, mut silent) = (vec![Excerpt::default(); searches.len()], BTreeSet::new());
+        for (searches, excerpts) in searches.chunks(Several::MOST).zip(excerpts.chunks_mut(Several::MOST)) {
+            let patience = searches.iter().map(|(_, it)| search_patience(it)).max().unwrap_or_default();
+            let take = |at: usize, answer| match answer {
                 Response::BlockEvents(found) => Some(found.map(|found| excerpts[at].merge(found))),
                 _ => None,
-            });
-        let silent = silent.await;
-        (excerpts, silent)
+            };
+            silent.extend(
+                self.search_log(summary, patience, Several::BlockEvents(searches.to_vec()), take).await,
+            );
+        }
+        (excerpts, silent.into_iter().collect())
+    }
+
+    /// [`search_files`](Self::search_files), with those of one shard in one request if every node takes that.
+    async fn search_log(
+        &self,
+        summary: &Summary,
+        patience: Duration,
+        several: Several,
+        mut take: impl FnMut(usize, Response) -> Option<Result<(), String>>,
+    ) -> Vec<String> {
+        if !several.go_together() || self.members().iter().any(|it| it.formats.newest.runtime < 16) {
+            return self.search_files(summary, patience, || several.apart(), take).await;
+        }
+        // A connection's first request has to be short.
+        let empty = (Vec::new(), Several::LoggedBlocks(Vec::new()));
+        let (places, parts): (Vec<_>, Vec<_>) = [empty].into_iter().chain(several.by_shard()).unzip();
+        let take_part = |part: usize, answers: Result<Vec<Response>, String>| match answers {
+            Ok(answers) => places[part].iter().zip(answers).map(|(&at, it)| take(at, it)).collect(),
+            Err(why) => Some(Err(why)),
+        };
+        self.search_files(summary, patience, || parts.clone(), take_part).await
     }
 
     /// The reports of accounts on every disk that answers. One that does not is as a message that is missing.

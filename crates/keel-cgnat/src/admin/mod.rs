@@ -4,6 +4,7 @@ mod client;
 mod floods;
 mod messages;
 mod sessions;
+mod several;
 
 pub use keel_node::admin::Summary;
 
@@ -13,5 +14,6 @@ pub(crate) use self::messages::{
     Census, Location, Measure, Probe, Prospect, Request, Response, ShardCounts, Weight,
 };
 pub(crate) use self::sessions::{Notice, Notices, Outcomes, SessionUpdate, SessionUpdates};
+pub(crate) use self::several::Several;
 pub use crate::block_log::{Block, Search, Subject};
 pub use crate::plan::Filter;

@@ -44,24 +44,30 @@ impl Archive {
         Ok(Self { nodes: roots.into_iter().map(Directory::new).collect(), not_searched })
     }
 
-    /// Where to search for `subject` around `times`.
-    pub fn locate(&self, subject: Subject, times: &RangeInclusive<u64>) -> Located {
-        let mut located = Located::default();
-        for window in Located::windows(subject, times) {
-            if located.blocks.is_empty() {
-                self.nodes.iter().for_each(|files| located.merge(files.locate(subject, &window)));
+    /// Where to search for each subject around its times.
+    pub fn locate(&self, subjects: &[(Subject, RangeInclusive<u64>)]) -> Vec<Located> {
+        let mut all = vec![Located::default(); subjects.len()];
+        for attempt in 0..Located::ATTEMPTS {
+            let (mut unknown, windows) = Located::wanted(&mut all, subjects, attempt);
+            for files in &self.nodes {
+                unknown.iter_mut().zip(files.locate(&windows)).for_each(|(it, found)| it.merge(found));
             }
         }
-        located
+        all
     }
 
     /// [`Directory::search`] in all of them.
     pub fn search(&self, search: Search, times: &RangeInclusive<u64>) -> Result<Excerpt> {
-        let mut excerpt = Excerpt::default();
+        Ok(self.search_all(&[(search, times.clone())])?.remove(0))
+    }
+
+    /// [`Directory::search_all`] in all of them.
+    pub fn search_all(&self, searches: &[(Search, RangeInclusive<u64>)]) -> Result<Vec<Excerpt>> {
+        let mut excerpts = vec![Excerpt::default(); searches.len()];
         for files in &self.nodes {
-            excerpt.merge(files.search(search, times)?);
+            excerpts.iter_mut().zip(files.search_all(searches)?).for_each(|(it, found)| it.merge(found));
         }
-        Ok(excerpt)
+        Ok(excerpts)
     }
 
     /// The reports of accounts in all of them. A folder that cannot be read is as a message that is missing.

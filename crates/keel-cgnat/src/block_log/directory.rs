@@ -1,5 +1,6 @@
 //! One node's folder, or a copy of it, as it is read. That takes no configuration.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::ops::{Range, RangeInclusive};
@@ -12,7 +13,7 @@ use keel_functions::{BlockEvent, RENEWAL};
 use keel_state::ShardId;
 
 use super::hung::{Hung, Progress};
-use super::line::{Line, Reader};
+use super::line::Reader;
 use super::time::{HOUR_MS, LOOK_BACK_MS};
 use super::{Excerpt, Search, timestamp};
 
@@ -42,59 +43,57 @@ impl Directory {
 
     /// All that bears on a search during `times`. A file that cannot be read, or hangs, is noted, and left out.
     pub fn search(&self, search: impl Into<Search>, times: &RangeInclusive<u64>) -> Result<Excerpt> {
-        let search = search.into();
+        Ok(self.search_all(&[(search.into(), times.clone())])?.remove(0))
+    }
+
+    /// The same for each of several, with one reading of each file.
+    pub fn search_all(&self, searches: &[(Search, RangeInclusive<u64>)]) -> Result<Vec<Excerpt>> {
         let readable = self.hung.guard(&self.root, |root, _| fs::read_dir(root).map(drop));
         readable.with_context(|| format!("cannot read {}", self.root.display()))?;
-        let (reader, mut excerpt) = (Reader::new(search), Excerpt::default());
-        let (first_ms, last_ms) = (times.start().saturating_sub(LOOK_BACK_MS), times.end() + LOOK_AHEAD_MS);
-        for hour in first_ms / HOUR_MS..=last_ms / HOUR_MS {
-            excerpt.merge(self.search_hour(search, hour));
-            // The files of an earlier version have no checkpoints to stop at.
-            let is_unnumbered_and_later =
-                |(event, serial): &(BlockEvent, Option<_>)| serial.is_none() && event.time_ms > *times.end();
-            if excerpt.reached_ms > times.end() + RENEWAL.as_millis() as u64
-                || matches!(search, Search::Block(_)) && excerpt.events.iter().any(is_unnumbered_and_later)
-            {
-                break;
+        let mut excerpts = vec![Excerpt::default(); searches.len()];
+        // By shard and hour, the places of the searches that need that file next.
+        let mut waiting = BTreeMap::<_, Vec<usize>>::new();
+        for (at, (search, times)) in searches.iter().enumerate() {
+            let first = times.start().saturating_sub(LOOK_BACK_MS) / HOUR_MS;
+            waiting.entry((search.shard(), first)).or_default().push(at);
+        }
+        while let Some(((shard, hour), places)) = waiting.pop_first() {
+            let found = self.scan(shard, hour, places.iter().map(|&at| searches[at].0).collect());
+            for (at, found) in places.into_iter().zip(found) {
+                excerpts[at].merge(found);
+                if hour != STEPS {
+                    let next = if is_finished(&searches[at], &excerpts[at], hour) { STEPS } else { hour + 1 };
+                    waiting.entry((shard, next)).or_default().push(at);
+                }
             }
         }
-        excerpt.merge(self.scan(&self.steps_path(search.shard()), move |line, excerpt| {
-            let step = match reader.read(line) {
-                Line::Checkpoint(step, ..) => {
-                    excerpt.stepped_with_block.insert(step.last.log_ms);
-                    step
-                }
-                Line::OtherCheckpoint(step) => step,
-                _ => return false,
-            };
-            excerpt.steps.push(step);
-            true
-        }));
-        Ok(excerpt)
+        Ok(excerpts)
     }
 
-    /// The same in one file.
+    /// One search in one file.
     pub(super) fn search_hour(&self, search: Search, hour: u64) -> Excerpt {
-        let reader = Reader::new(search);
-        self.scan(&self.path(hour, search.shard()), move |line, excerpt| add(reader.read(line), excerpt))
+        self.scan(search.shard(), hour, vec![search]).remove(0)
     }
 
-    /// What `add` makes of a file's lines. It returns whether the line is sound.
-    fn scan(&self, path: &Path, add: impl Fn(&[u8], &mut Excerpt) -> bool + Send + 'static) -> Excerpt {
+    /// What one file has for each of some searches of its shard.
+    fn scan(&self, shard: ShardId, hour: u64, searches: Vec<Search>) -> Vec<Excerpt> {
+        let (path, mut reader) = (self.path(hour, shard), Reader::new(shard, searches.clone()));
+        let take = if hour == STEPS { Reader::read_step } else { Reader::read };
         let read = move |path: &Path, progress: Progress| {
-            let mut excerpt = Excerpt::default();
-            let outcome = open(path).and_then(|file| scan(progress.of(file), |it| add(it, &mut excerpt)));
-            Ok((excerpt, outcome))
+            let outcome =
+                open(path).and_then(|file| scan(progress.of(file), |it| take(&mut reader, it).is_some()));
+            Ok((reader, outcome))
         };
-        let (mut excerpt, outcome) =
-            self.hung.guard(path, read).unwrap_or_else(|error| (Excerpt::default(), Err(error)));
+        let (mut reader, outcome) =
+            self.hung.guard(&path, read).unwrap_or_else(|error| (Reader::new(shard, searches), Err(error)));
+        let damage = &mut reader.common.damage;
         match outcome {
             Ok(0) => {}
-            Ok(damaged) => excerpt.damage.push(format!("{} has {damaged} damaged lines", path.display())),
+            Ok(damaged) => damage.push(format!("{} has {damaged} damaged lines", path.display())),
             Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => excerpt.damage.push(format!("cannot read {} ({error})", path.display())),
+            Err(error) => damage.push(format!("cannot read {} ({error})", path.display())),
         }
-        excerpt
+        reader.finish()
     }
 
     pub(super) fn steps_path(&self, shard: ShardId) -> PathBuf {
@@ -166,27 +165,12 @@ fn scan(file: impl Read, mut is_sound: impl FnMut(&[u8]) -> bool) -> io::Result<
     Ok(damaged)
 }
 
-/// Returns whether the line is sound.
-fn add(line: Line, excerpt: &mut Excerpt) -> bool {
-    match line {
-        Line::Event(event, last_port, serial) => {
-            excerpt.events.push((event, serial));
-            excerpt.last_ports.insert((event.since_ms, event.block.port()), last_port);
-            serial.into_iter().for_each(|serial| excerpt.note(serial));
-        }
-        Line::Run(events, serial) => {
-            excerpt.events.extend(events.into_iter().map(|event| (event, serial)));
-            serial.into_iter().for_each(|serial| excerpt.note(serial));
-        }
-        Line::OtherEvent(serial) => serial.into_iter().for_each(|serial| excerpt.note(serial)),
-        Line::Checkpoint(checkpoint, shards, cluster) => {
-            excerpt.clusters.extend(cluster.map(|cluster| (checkpoint.last.log_ms, cluster)));
-            excerpt.shard_counts.extend(shards.map(|shards| (checkpoint.last.log_ms, shards)));
-            excerpt.reached_ms = excerpt.reached_ms.max(checkpoint.time_ms);
-            excerpt.checkpoints.push(checkpoint);
-        }
-        Line::OtherCheckpoint(checkpoint) => excerpt.reached_ms = excerpt.reached_ms.max(checkpoint.time_ms),
-        Line::Damaged => return false,
-    }
-    true
+/// Whether a search that has found this much, up to an `hour`, needs no later one.
+fn is_finished((search, times): &(Search, RangeInclusive<u64>), excerpt: &Excerpt, hour: u64) -> bool {
+    // The files of an earlier version have no checkpoints to stop at.
+    let is_unnumbered_and_later =
+        |(event, serial): &(BlockEvent, Option<_>)| serial.is_none() && event.time_ms > *times.end();
+    hour >= (times.end() + LOOK_AHEAD_MS) / HOUR_MS
+        || excerpt.reached_ms > times.end() + RENEWAL.as_millis() as u64
+        || matches!(search, Search::Block(_)) && excerpt.events.iter().any(is_unnumbered_and_later)
 }

@@ -1,19 +1,21 @@
 //! The lines of the log's files: JSON, with a checksum at the end of each.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
 use keel_functions::{
-    AddressRange, BlockEvent, Checkpoint, Era, Extent, Happening, LogEntry, Plan, Realm, Serial, Stretch,
+    AddressRange, BlockEvent, Checkpoint, Era, Extent, Happening, LogEntry, Plan, Serial, Stretch,
     SubscriberName,
 };
 use keel_state::{ShardId, Since};
-use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::{Block, Search, Subject, timestamp};
+use super::needles::Needles;
+use super::{Block, Excerpt, Search, Subject, timestamp};
 
 /// Of `,"xxh3":"01234567"}`.
 const TRAILER_LEN: usize = 19;
@@ -163,168 +165,182 @@ pub(super) fn is_sound(shard: ShardId, line: &[u8]) -> bool {
         || line.split_last_chunk().is_some_and(|(before, end)| *end == trailer(shard, before))
 }
 
-/// What a line means to a search.
-pub(super) enum Line {
-    /// With its block's last port.
-    Event(BlockEvent, u16, Option<Serial>),
-    /// What the event of a run says of each subscriber that is sought.
-    Run(Vec<BlockEvent>, Option<Serial>),
-    OtherEvent(Option<Serial>),
-    /// With the number of shards and the cluster, if it has those.
-    Checkpoint(Checkpoint, Option<u16>, Option<String>),
-    /// Of a time when the shard had no such block.
-    OtherCheckpoint(Checkpoint),
-    Damaged,
-}
-
-/// Reads one shard's lines for a search.
-#[derive(Clone)]
+/// Reads one shard's lines for any number of searches at once.
 pub(super) struct Reader {
-    search: Search,
-    needle: Finder<'static>,
+    shard: ShardId,
+    searches: Vec<Search>,
+    needles: Needles,
+    excerpts: Vec<Excerpt>,
+    /// What is the same for all of them.
+    pub common: Excerpt,
 }
 
 impl Reader {
-    pub fn new(search: Search) -> Self {
-        let needle = match search {
-            Search::Block(Block { address, ports: [first, last], .. }) => {
-                needle(Subject::Address(address)) + &format!(r#""first_port":{first},"last_port":{last},"#)
-            }
-            Search::Address(_, address) => needle(Subject::Address(address)),
-            Search::Subscriber(_, address) => needle(Subject::Subscriber(address)),
-        };
-        Self { search, needle: Finder::new(&needle).into_owned() }
+    pub fn new(shard: ShardId, searches: Vec<Search>) -> Self {
+        let (needles, excerpts) = (Needles::of_searches(&searches), vec![Excerpt::default(); searches.len()]);
+        Self { shard, searches, needles, excerpts, common: Excerpt::default() }
     }
 
-    /// `line` is without its line feed.
-    pub fn read(&self, line: &[u8]) -> Line {
-        self.parse(line).unwrap_or(Line::Damaged)
+    /// What each search has found.
+    pub fn finish(mut self) -> Vec<Excerpt> {
+        self.excerpts.iter_mut().for_each(|it| it.merge(self.common.clone()));
+        self.excerpts
     }
 
-    fn parse(&self, line: &[u8]) -> Option<Line> {
+    /// Takes a line of an hour's file, without its line feed. `None` if it is damaged.
+    pub fn read(&mut self, line: &[u8]) -> Option<()> {
         let (before, end) = line.split_last_chunk()?;
         // A line of an earlier version ends with its `since`.
         let is_unnumbered = line.ends_with(b"Z\"}");
-        if !is_unnumbered && *end != trailer(self.search.shard(), before) {
+        if !is_unnumbered && *end != trailer(self.shard, before) {
             return None;
         }
         if line.starts_with(CHECKPOINT_START) {
-            return Some(self.checkpoint(serde_json::from_slice(line).ok()?));
+            self.read_checkpoint(&serde_json::from_slice(line).ok()?);
+            return Some(());
         }
         let serial = if is_unnumbered { None } else { Some(serial(before)?) };
         if line.starts_with(RUN_START) {
             let event = serde_json::from_slice::<EventLine>(line).ok()?.event();
-            let parts = self.search.parts_of(event.run()?);
-            return Some(Line::Run(parts.into_iter().map(|part| event.for_part(part)).collect(), serial));
-        }
-        if self.needle.find(line).is_none() {
-            return Some(Line::OtherEvent(serial));
-        }
-        let line: EventLine = serde_json::from_slice(line).ok()?;
-        if matches!(self.search, Search::Subscriber(_, sought) if !line.subscriber.contains(sought)) {
-            return Some(Line::OtherEvent(serial));
-        }
-        Some(Line::Event(line.event(), line.last_port, serial))
-    }
-
-    fn checkpoint(&self, mut line: CheckpointLine) -> Line {
-        let is_about_it = match self.search {
-            Search::Block(Block { address, ports, .. }) => {
-                line.ports_around(SocketAddrV4::new(address, ports[0])) == Some(ports)
+            let run = event.run()?;
+            for (search, excerpt) in self.searches.iter().zip(&mut self.excerpts) {
+                excerpt
+                    .events
+                    .extend(search.parts_of(run).into_iter().map(|part| (event.for_part(part), serial)));
             }
-            Search::Address(_, address) => line.has(address),
-            Search::Subscriber(..) => true,
-        };
-        let shards = Some(line.shards).filter(|&it| it > 0);
-        let cluster = Some(std::mem::take(&mut line.cluster)).filter(|it| !it.is_empty());
-        match is_about_it {
-            true => Line::Checkpoint(line.into(), shards, cluster),
-            false => Line::OtherCheckpoint(line.into()),
+        } else if let places @ [_, ..] = &self.needles.find(line)[..] {
+            let line: EventLine = serde_json::from_slice(line).ok()?;
+            for &at in places {
+                if !matches!(self.searches[at], Search::Subscriber(_, sought) if !line.subscriber.contains(sought))
+                {
+                    self.excerpts[at].events.push((line.event(), serial));
+                    self.excerpts[at].last_ports.insert((ms(line.since), line.first_port), line.last_port);
+                }
+            }
+        }
+        serial.into_iter().for_each(|serial| self.common.note(serial));
+        Some(())
+    }
+
+    /// The same for the file of [steps](super::steps).
+    pub fn read_step(&mut self, line: &[u8]) -> Option<()> {
+        let line: CheckpointLine =
+            serde_json::from_slice(line).ok().filter(|_| is_sound(self.shard, line))?;
+        self.common.steps.push(line.checkpoint());
+        for (&search, excerpt) in self.searches.iter().zip(&mut self.excerpts) {
+            excerpt.stepped_with_block.extend(line.is_about(search).then_some(line.log));
+        }
+        Some(())
+    }
+
+    fn read_checkpoint(&mut self, line: &CheckpointLine) {
+        let checkpoint = line.checkpoint();
+        self.common.reached_ms = self.common.reached_ms.max(checkpoint.time_ms);
+        for (_, excerpt) in self.searches.iter().zip(&mut self.excerpts).filter(|(it, _)| line.is_about(**it))
+        {
+            excerpt.clusters.extend((!line.cluster.is_empty()).then(|| (line.log, line.cluster.clone())));
+            excerpt.shard_counts.extend((line.shards > 0).then_some((line.log, line.shards)));
+            excerpt.checkpoints.push(checkpoint);
         }
     }
 }
 
-/// Text that every event about `subject` has.
-fn needle(subject: Subject) -> String {
-    match subject {
-        Subject::Port(external) => needle(Subject::Address(*external.ip())),
-        Subject::Address(address) => format!(r#""address":"{address}","#),
-        Subject::Subscriber(IpAddr::V4(address)) => format!(r#""subscriber":"{address}","#),
-        Subject::Subscriber(address) if Realm::behind(address).is_some() => {
-            format!(r#""subscriber":"{subject}","#)
-        }
-        // Only the event says how long the prefix was.
-        Subject::Subscriber(IpAddr::V6(address)) => format!(r#""subscriber":"{:x}:"#, address.segments()[0]),
-    }
-}
-
-/// Reads one shard's lines, to learn whether a subject belongs there, and for a port in which block.
+/// Reads one shard's lines, to learn which of some subjects belong there, and for a port in which block.
 pub(super) struct BlockFinder {
     shard: ShardId,
-    pub subject: Subject,
-    needle: Finder<'static>,
+    subjects: Arc<(Vec<Subject>, Needles)>,
+    /// The last checkpoint. One with the same blocks has nothing to add.
+    last: Option<CheckpointLine>,
+    /// What to search for, after the place of its subject.
+    pub found: BTreeSet<(usize, Search)>,
 }
 
 impl BlockFinder {
-    pub fn new(shard: ShardId, subject: Subject) -> Self {
-        Self { shard, subject, needle: Finder::new(&needle(subject)).into_owned() }
+    pub fn new(shard: ShardId, subjects: Arc<(Vec<Subject>, Needles)>) -> Self {
+        Self { shard, subjects, last: None, found: BTreeSet::new() }
     }
 
-    /// The log of a line that is a checkpoint, and what to search for if the line tells of the subject. It is without its line feed.
-    pub fn read(&self, line: &[u8]) -> (Option<u64>, Option<Search>) {
-        let is_checkpoint = line.starts_with(CHECKPOINT_START);
-        if !(is_checkpoint || line.starts_with(RUN_START) || self.needle.find(line).is_some())
-            || !is_sound(self.shard, line)
-        {
-            return (None, None);
-        }
-        if is_checkpoint {
-            let Ok(line) = serde_json::from_slice::<CheckpointLine>(line) else { return (None, None) };
-            return (Some(line.log), self.by_checkpoint(&line));
-        }
-        (None, serde_json::from_slice(line).ok().and_then(|line| self.by_event(&line)))
+    /// No checkpoint lists subscribers.
+    pub fn needs_every_line(&self) -> bool {
+        self.subjects.0.iter().any(|it| matches!(it, Subject::Subscriber(_)))
     }
 
-    fn by_checkpoint(&self, line: &CheckpointLine) -> Option<Search> {
-        match self.subject {
-            Subject::Port(external) => {
-                line.ports_around(external).map(|ports| self.block(*external.ip(), ports))
+    /// Takes a line without its line feed. Returns its log, if it is a checkpoint.
+    pub fn read(&mut self, line: &[u8]) -> Option<u64> {
+        let (shard, (subjects, needles)) = (self.shard, &*self.subjects);
+        if line.starts_with(CHECKPOINT_START) {
+            let line: CheckpointLine = serde_json::from_slice(line).ok().filter(|_| is_sound(shard, line))?;
+            if self.last.as_ref().is_none_or(|last| last.blocks() != line.blocks()) {
+                let found = |(at, &subject)| Some((at, line.search_for(shard, subject)?));
+                self.found.extend(subjects.iter().enumerate().filter_map(found));
             }
-            Subject::Address(address) => line.has(address).then_some(Search::Address(self.shard, address)),
-            Subject::Subscriber(_) => None,
+            return Some(self.last.insert(line).log);
         }
+        let places =
+            if line.starts_with(RUN_START) { (0..subjects.len()).collect() } else { needles.find(line) };
+        if !places.is_empty() && is_sound(shard, line) {
+            let line: EventLine = serde_json::from_slice(line).ok()?;
+            self.found.extend(
+                places.into_iter().filter_map(|at| Some((at, line.search_for(shard, subjects[at])?))),
+            );
+        }
+        None
     }
+}
 
-    fn by_event(
-        &self,
-        line @ &EventLine { subscriber, address, first_port, last_port, .. }: &EventLine,
-    ) -> Option<Search> {
-        let has_part = |search: &Search| line.event().run().is_some_and(|it| !search.parts_of(it).is_empty());
-        match self.subject {
+impl EventLine {
+    /// What to search for, if it tells of a `subject` whose needle it has, or is a run's.
+    fn search_for(&self, shard: ShardId, subject: Subject) -> Option<Search> {
+        let &Self { subscribers, subscriber, address, first_port, last_port, .. } = self;
+        let has_part = |search: &Search| self.event().run().is_some_and(|it| !search.parts_of(it).is_empty());
+        match subject {
             // A run does not say how large the blocks were.
-            Subject::Port(_) if line.subscribers.is_some() => None,
-            Subject::Address(sought) if line.subscribers.is_some() => {
-                Some(Search::Address(self.shard, sought)).filter(has_part)
+            Subject::Port(_) if subscribers.is_some() => None,
+            Subject::Address(sought) if subscribers.is_some() => {
+                Some(Search::Address(shard, sought)).filter(has_part)
             }
-            Subject::Subscriber(sought) if line.subscribers.is_some() => {
-                Some(Search::Subscriber(self.shard, sought)).filter(has_part)
+            Subject::Subscriber(sought) if subscribers.is_some() => {
+                Some(Search::Subscriber(shard, sought)).filter(has_part)
             }
             Subject::Port(external) => (first_port..=last_port)
                 .contains(&external.port())
-                .then(|| self.block(address, [first_port, last_port])),
-            Subject::Address(_) => Some(Search::Address(self.shard, address)),
+                .then_some(Search::Block(Block { shard, address, ports: [first_port, last_port] })),
+            Subject::Address(_) => Some(Search::Address(shard, address)),
             Subject::Subscriber(sought) => {
-                subscriber.contains(sought).then_some(Search::Subscriber(self.shard, sought))
+                subscriber.contains(sought).then_some(Search::Subscriber(shard, sought))
             }
         }
-    }
-
-    fn block(&self, address: Ipv4Addr, ports: [u16; 2]) -> Search {
-        Search::Block(Block { shard: self.shard, address, ports })
     }
 }
 
 impl CheckpointLine {
+    /// What to search for, if the shard had the `subject`.
+    fn search_for(&self, shard: ShardId, subject: Subject) -> Option<Search> {
+        match subject {
+            Subject::Port(external) => self
+                .ports_around(external)
+                .map(|ports| Search::Block(Block { shard, address: *external.ip(), ports })),
+            Subject::Address(address) => self.has(address).then_some(Search::Address(shard, address)),
+            Subject::Subscriber(_) => None,
+        }
+    }
+
+    /// False if the shard had no such block at that time.
+    fn is_about(&self, search: Search) -> bool {
+        match search {
+            Search::Block(Block { address, ports, .. }) => {
+                self.ports_around(SocketAddrV4::new(address, ports[0])) == Some(ports)
+            }
+            Search::Address(_, address) => self.has(address),
+            Search::Subscriber(..) => true,
+        }
+    }
+
+    /// All that says which blocks the shard had.
+    fn blocks(&self) -> (&[AddressRange], Option<&Stretch>, u16, u32) {
+        (&self.addresses, self.stretch.as_ref(), self.first_port, self.port_block)
+    }
+
     fn has(&self, address: Ipv4Addr) -> bool {
         self.addresses.iter().any(|range| range.contains(address))
             || self.stretch.as_ref().is_some_and(|stretch| stretch.contains(address))
@@ -342,17 +358,15 @@ impl CheckpointLine {
         let first = port - within as u16;
         Some([first, first.checked_add(u16::try_from(self.port_block - 1).ok()?)?])
     }
-}
 
-impl From<CheckpointLine> for Checkpoint {
-    fn from(line: CheckpointLine) -> Self {
-        Self {
-            time_ms: ms(line.checkpoint),
-            last: Serial { log_ms: line.log, number: line.events },
-            punctual_from_ms: ms(line.punctual_from),
-            era: Era { from_ms: line.era_from.map_or(line.log, ms), after: line.era_after.unwrap_or(0) },
-            skew_ms: line.skew_ms,
-            peers_ahead_ms: line.peers_ahead_ms,
+    fn checkpoint(&self) -> Checkpoint {
+        Checkpoint {
+            time_ms: ms(self.checkpoint),
+            last: Serial { log_ms: self.log, number: self.events },
+            punctual_from_ms: ms(self.punctual_from),
+            era: Era { from_ms: self.era_from.map_or(self.log, ms), after: self.era_after.unwrap_or(0) },
+            skew_ms: self.skew_ms,
+            peers_ahead_ms: self.peers_ahead_ms,
         }
     }
 }
@@ -360,7 +374,7 @@ impl From<CheckpointLine> for Checkpoint {
 /// The checkpoint in a line that is without its line feed, whichever blocks the shard had then.
 pub(super) fn checkpoint(shard: ShardId, line: &[u8]) -> Option<Checkpoint> {
     line.split_last_chunk().filter(|(before, end)| **end == trailer(shard, before))?;
-    serde_json::from_slice::<CheckpointLine>(line).ok().map(Checkpoint::from)
+    serde_json::from_slice::<CheckpointLine>(line).ok().map(|it| it.checkpoint())
 }
 
 /// The event in a line that is without its line feed, and its block's last port.

@@ -5,11 +5,12 @@
 //! lines followed by the next log's, and a log never loses an address. So it is enough to read the end of each log, which
 //! bisection finds. No checkpoint lists subscribers, so for one of those every line is read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Seek, SeekFrom};
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::Arc;
 
 use keel_functions::RENEWAL;
 use keel_state::ShardId;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::directory::{Directory, open, packed, shard_of_file};
 use super::hung::Progress;
 use super::line::BlockFinder;
+use super::needles::Needles;
 use super::time::{HOUR_MS, LOOK_BACK_MS};
 use super::{Search, Subject};
 
@@ -27,7 +29,7 @@ const SAMPLE_BYTES: u64 = 256 << 10;
 const NEAR_MS: u64 = 60_000;
 
 /// What some files say of where a subject belongs.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Located {
     /// One for each way in which a cluster laid it out.
     pub blocks: BTreeSet<Search>,
@@ -38,6 +40,8 @@ pub struct Located {
 impl Located {
     /// How much longer than their times the [`windows`](Self::windows) can be.
     pub(crate) const MARGIN_MS: u64 = LOOK_BACK_MS + RENEWAL.as_millis() as u64;
+    /// How many of them a subject may have.
+    pub(crate) const ATTEMPTS: usize = 2;
 
     /// Where to look for the blocks of `times`. The second is for when the first has none, as when an hour is lost.
     pub fn windows(subject: Subject, times: &RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
@@ -45,6 +49,19 @@ impl Located {
         // A subscriber's block may come up only once an hour.
         let near = (!matches!(subject, Subject::Subscriber(_))).then(|| around(NEAR_MS, NEAR_MS));
         near.into_iter().chain([around(LOOK_BACK_MS, RENEWAL.as_millis() as u64)]).collect()
+    }
+
+    /// Which of some `subjects` are to be looked for at an `attempt`, and in which windows, if this is `all` that is known of them.
+    pub(crate) fn wanted<'a>(
+        all: &'a mut [Self],
+        subjects: &[(Subject, RangeInclusive<u64>)],
+        attempt: usize,
+    ) -> (Vec<&'a mut Self>, Vec<(Subject, RangeInclusive<u64>)>) {
+        let unknown = all.iter_mut().zip(subjects).filter(|(it, _)| it.blocks.is_empty());
+        let with_window = |(it, (subject, times)): (_, &(Subject, _))| {
+            Some((it, (*subject, Self::windows(*subject, times).into_iter().nth(attempt)?)))
+        };
+        unknown.filter_map(with_window).unzip()
     }
 
     /// Adds what other files say.
@@ -55,27 +72,42 @@ impl Located {
 }
 
 impl Directory {
-    /// Where `subject` was during the hours of `window`. A file that cannot be read, or hangs, is noted, and left out.
-    pub fn locate(&self, subject: Subject, window: &RangeInclusive<u64>) -> Located {
-        let mut located = Located::default();
+    /// Where each subject was during the hours of its window, with one reading of each file. One that cannot be read, or hangs, is noted,
+    /// and left out.
+    pub fn locate(&self, subjects: &[(Subject, RangeInclusive<u64>)]) -> Vec<Located> {
+        let (mut all, mut by_hour) =
+            (vec![Located::default(); subjects.len()], BTreeMap::<_, Vec<usize>>::new());
+        for (at, (_, window)) in subjects.iter().enumerate() {
+            (window.start() / HOUR_MS..=window.end() / HOUR_MS)
+                .for_each(|hour| by_hour.entry(hour).or_default().push(at));
+        }
+        for (hour, places) in by_hour {
+            let (found, damage) = self.locate_in(hour, places.iter().map(|&at| subjects[at].0).collect());
+            found.into_iter().for_each(|(at, search)| _ = all[places[at]].blocks.insert(search));
+            places.into_iter().for_each(|at| all[at].damage.extend_from_slice(&damage));
+        }
+        all
+    }
+
+    /// Each search after the place of its subject, and the files that could not be read.
+    fn locate_in(&self, hour: u64, subjects: Vec<Subject>) -> (Vec<(usize, Search)>, Vec<String>) {
+        let (mut found, mut damage) = (Vec::new(), Vec::new());
         let mut note = |path: &Path, error: io::Error| {
             if error.kind() != ErrorKind::NotFound {
-                located.damage.push(format!("cannot read {} ({error})", path.display()));
+                damage.push(format!("cannot read {} ({error})", path.display()));
             }
         };
-        for hour in window.start() / HOUR_MS..=window.end() / HOUR_MS {
-            let folder = self.folder(hour);
-            let shards = self.hung.guard(&folder, |folder, _| shards_in(folder));
-            for shard in shards.map_err(|error| note(&folder, error)).unwrap_or_default() {
-                let path = self.path(hour, shard);
-                let finder = BlockFinder::new(shard, subject);
-                match self.hung.guard(&path, move |path, progress| Sampler::run(path, finder, progress)) {
-                    Ok(blocks) => located.blocks.extend(blocks),
-                    Err(error) => note(&path, error),
-                }
+        let (folder, needles) = (self.folder(hour), Needles::of_subjects(&subjects));
+        let (shards, subjects) =
+            (self.hung.guard(&folder, |folder, _| shards_in(folder)), Arc::new((subjects, needles)));
+        for shard in shards.map_err(|error| note(&folder, error)).unwrap_or_default() {
+            let (path, finder) = (self.path(hour, shard), BlockFinder::new(shard, subjects.clone()));
+            match self.hung.guard(&path, move |path, progress| Sampler::run(path, finder, progress)) {
+                Ok(finder) => found.extend(finder.found),
+                Err(error) => note(&path, error),
             }
         }
-        located
+        (found, damage)
     }
 
     /// The shards that have a file for one of those hours. A folder that cannot be read is for [`locate`](Self::locate) to note.
@@ -95,7 +127,6 @@ struct Sampler {
     file: BufReader<File>,
     finder: BlockFinder,
     progress: Progress,
-    blocks: BTreeSet<Search>,
 }
 
 /// A part that has been read.
@@ -107,28 +138,26 @@ struct Sample {
 }
 
 impl Sampler {
-    fn run(path: &Path, finder: BlockFinder, progress: Progress) -> io::Result<BTreeSet<Search>> {
+    fn run(path: &Path, mut finder: BlockFinder, progress: Progress) -> io::Result<BlockFinder> {
         // There is no seeking in one that has been packed.
         if packed(path).exists() {
-            let (lines, mut blocks) =
-                (BufReader::new(progress.of(open(path)?)).split(b'\n'), BTreeSet::new());
-            for line in lines {
-                blocks.extend(finder.read(line?.trim_ascii_end()).1);
+            for line in BufReader::new(progress.of(open(path)?)).split(b'\n') {
+                finder.read(line?.trim_ascii_end());
             }
-            return Ok(blocks);
+            return Ok(finder);
         }
         let file = File::open(path)?;
         let len = file.metadata()?.len();
         let file = BufReader::with_capacity(64 << 10, file);
-        let mut sampler = Self { file, finder, progress, blocks: BTreeSet::new() };
+        let mut sampler = Self { file, finder, progress };
         let first = sampler.read(0)?;
-        if matches!(sampler.finder.subject, Subject::Subscriber(_)) {
+        if sampler.finder.needs_every_line() {
             (1..len.div_ceil(SAMPLE_BYTES)).try_for_each(|at| sampler.read(at * SAMPLE_BYTES).map(drop))?;
         } else if len > SAMPLE_BYTES {
             let last = sampler.read(len - SAMPLE_BYTES)?;
             sampler.bisect(first, last)?;
         }
-        Ok(sampler.blocks)
+        Ok(sampler.finder)
     }
 
     /// Reads on between two samples until it has seen each change of log. Without checkpoints, that is every line.
@@ -147,9 +176,7 @@ impl Sampler {
         self.file.seek(SeekFrom::Start(from))?;
         let (mut logs, mut line, mut bytes) = (None, Vec::new(), 0);
         while bytes < SAMPLE_BYTES && self.file.read_until(b'\n', &mut line)? > 0 {
-            let (log, block) = self.finder.read(line.trim_ascii_end());
-            self.blocks.extend(block);
-            if let Some(log) = log {
+            if let Some(log) = self.finder.read(line.trim_ascii_end()) {
                 logs.get_or_insert([log; 2])[1] = log;
             }
             bytes += line.len() as u64;

@@ -41,6 +41,7 @@ mod line;
 mod link;
 mod local;
 mod locate;
+mod needles;
 mod pace;
 mod peer_calendars;
 mod replay;
@@ -106,7 +107,7 @@ use self::tail::Tail;
 pub(crate) use self::tally::{Count, Tally};
 use self::time::LAPSE_MS;
 pub(crate) use self::time::{
-    CHECKPOINT_EVERY, LONGEST_QUESTION, LONGEST_TOLERANCE_S, check_times, timestamp,
+    CHECKPOINT_EVERY, HOUR_MS, LONGEST_QUESTION, LONGEST_TOLERANCE_S, check_times, timestamp,
 };
 pub(crate) use self::troubles::Troubles;
 use crate::config::Config;

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use jiff::{SignedDuration, Timestamp};
 use keel_functions::LAPSE;
 
-pub(super) const HOUR_MS: u64 = 3_600_000;
+pub(crate) const HOUR_MS: u64 = 3_600_000;
 /// Between two checkpoints of a shard. A copy of the files proves nothing about the time after its last.
 pub(crate) const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
 pub(super) const LAPSE_MS: u64 = LAPSE.as_millis() as u64;

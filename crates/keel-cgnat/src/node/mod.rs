@@ -40,7 +40,8 @@ use tokio::time::timeout;
 use self::log_host::LogHost;
 pub use self::radius::rehearse as rehearse_radius;
 use crate::admin::{
-    Census, Holds, Location, Notices, Request, Response, Search, SessionUpdates, ShardCounts, WorstAddresses,
+    Census, Holds, Location, Notices, Request, Response, Search, SessionUpdates, Several, ShardCounts,
+    WorstAddresses,
 };
 use crate::block_log::{
     self, AccountLines, Count, Courier, Files, FindReports, FlowRequest, Host, KeepFlows, LocalDisk, Located,
@@ -139,6 +140,11 @@ impl<L: Layout> Extension for Services<L> {
                 };
                 return Some(Envelope::reply::<ShardCounts>(&self.with_log(work).await?));
             }
+            if let Some(several) = request.open::<Several>() {
+                return Some(Envelope::reply::<Several>(
+                    &self.with_log(move |log| several.answer(log)).await?,
+                ));
+            }
             if let Some(count) = request.open::<Count>() {
                 let disk = self.log_disk.clone();
                 let work = move |_: &Files| count.answer(&disk.context(NO_LOG)?);
@@ -201,6 +207,7 @@ impl<L: Layout> Extension for Services<L> {
         match (request.open::<Request>(), request.open()) {
             (Some(request), _) => request.access(),
             (_, Some(block_log::Request::Calendar(_))) => Access::Read,
+            _ if let Some(several) = request.open::<Several>() => Access::LoggedRead(format!("{several:?}")),
             _ if request.open::<ShardCounts>().is_some() => Access::Read,
             _ if request.open::<WorstAddresses>().is_some() => Access::Read,
             _ => request
@@ -251,7 +258,8 @@ impl<L: Layout> Services<L> {
             }
             Request::LoggedBlocks { subject, times } => {
                 let work = move |log: &Files| {
-                    check_times(&times, Located::MARGIN_MS).map(|()| log.locate(subject, &times))
+                    check_times(&times, Located::MARGIN_MS)
+                        .map(|()| log.locate(&[(subject, times)]).remove(0))
                 };
                 Response::LoggedBlocks(self.with_log(work).await?)
             }

@@ -575,7 +575,7 @@ fn a_search_depends_on_neither_the_operators_file_nor_the_pool_that_a_node_knows
         let client = Client::find(&config).await?;
         let block = Block { shard: ShardId(1), address: "198.18.9.9".parse()?, ports: [65408, 65439] };
         Ok(client
-            .block_events(&client.summary().await, &[block.into()], &(at_ms..=at_ms))
+            .block_events(&client.summary().await, &[(block.into(), at_ms..=at_ms)])
             .await
             .0
             .remove(0)

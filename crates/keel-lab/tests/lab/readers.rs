@@ -105,7 +105,8 @@ fn a_read_only_key_can_look_and_not_touch_and_commands_are_recorded() -> Result<
 async fn search_ten_days(config: &Path) -> Result<Vec<String>> {
     let client = Client::find(&keel::config::Config::load(config)?).await?;
     let (summary, address, times) = (client.summary().await, [198, 18, 0, 1].into(), 0..=10 * 86_400_000);
-    let events = client.block_events(&summary, &[Search::Address(ShardId(0), address)], &times).await;
-    let blocks = client.logged_blocks(&summary, Subject::Address(address), &times).await;
+    let events =
+        client.block_events(&summary, &[(Search::Address(ShardId(0), address), times.clone())]).await;
+    let blocks = client.logged_blocks(&summary, &[(Subject::Address(address), times)]).await;
     Ok([events.1, blocks.1].concat())
 }

@@ -86,7 +86,9 @@ fn a_file_of_questions_of_each_kind_is_answered_after_a_kill_and_with_no_key() -
         format!(";;;100.64.0.2;{time}"),
         format!(";192.0.2.1;{port};;{time}"),
     ];
-    fs::write(&file, rows.join("\r\n"))?;
+    // These go to the nodes together, in more than one request.
+    let more = Vec::from_iter((0..300).map(|it| format!(";{address};{};;{time}", port ^ (it % 128))));
+    fs::write(&file, [&rows[..], &more].concat().join("\r\n"))?;
     lab.kill_and_wait(lab.owner_of(flow.inside)?)?;
 
     let archive = format!("--archive={}", cluster.site().path("blocks").display());
@@ -100,6 +102,14 @@ fn a_file_of_questions_of_each_kind_is_answered_after_a_kill_and_with_no_key() -
             let answers = &serde_json::from_slice::<Value>(&output.stdout)?["questions"];
             let words = Value::from_iter((0..5).map(|at| answers[at]["answer"].clone()));
             ensure!(words == json!(["held", "held", "held", last_two[0], last_two[1]]), "{answers}");
+            for (at, answer) in (0..300).map(|at| (at, &answers[5 + at])) {
+                let is_own = answer["first_port"] == answers[0]["first_port"];
+                ensure!(
+                    answer["port"] == usize::from(port) ^ (at % 128) && answer["gap"].is_null(),
+                    "{answer}"
+                );
+                ensure!((answer["holders"] == answers[0]["holders"]) == is_own, "{answer}");
+            }
             for holders in (0..3).map(|at| &answers[at]["holders"]) {
                 let (only, others) = (&holders[0], &holders[1]);
                 assert!(

@@ -57,6 +57,11 @@ impl FindReports {
         REACHES_H.map(|reach_h| Self { subscriber, times: times.clone(), reach_h })
     }
 
+    /// Two requests that have the same get the same [`Found::has_log`].
+    pub fn scope(&self) -> (ShardId, [u64; 2]) {
+        (file_of(self.subscriber), [self.times.start(), self.times.end()].map(|ms| ms / HOUR_MS))
+    }
+
     /// Whether no later hour can have anything yet.
     pub(super) fn reaches(&self, now_ms: u64) -> bool {
         self.times.end() + self.reach_h * HOUR_MS >= now_ms

@@ -55,7 +55,7 @@ fn log(plan: &Plan, shards: u16, minute: u64, host: u8) -> Vec<(ShardId, LogEntr
 fn ask(folder: &Scratch, minute: u64) -> (Vec<(u8, u16, u16)>, Option<Gap>) {
     let archive = Archive::open(&[folder.path().to_owned()]).unwrap();
     let times = ms(minute)..=ms(minute);
-    let blocks = archive.locate(EXTERNAL.parse().unwrap(), &times).blocks;
+    let blocks = archive.locate(&[(EXTERNAL.parse().unwrap(), times.clone())]).remove(0).blocks;
     let excerpt = Excerpt::of_port(blocks.into_iter().map(|block| archive.search(block, &times).unwrap()));
     let Answer { holders, gap, .. } = Answer::of_clusters(excerpt, |it| Answer::new(&it, &times, u64::MAX));
     (

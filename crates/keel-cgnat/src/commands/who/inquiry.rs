@@ -1,10 +1,11 @@
-//! Puts one question to a running cluster.
+//! Puts questions to a running cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use keel_node::config::policy::FOUNDING;
 use keel_state::ShardId;
 use tokio::time::{Instant, sleep};
@@ -13,9 +14,11 @@ use super::finding::Finding;
 use super::question::Question;
 use crate::admin::{Client, Location, Request, Summary};
 use crate::block_log::{Answer, CHECKPOINT_EVERY, Excerpt, Located, NO_LOG, Search, Subject, Survey};
+use crate::output::Refused;
 use crate::process::calendar_ms;
 
-pub(super) const NO_SUCH_PORT: &str = "that port is never given to anyone; check it";
+pub(super) const NO_SUCH_PORT: &str =
+    "the log has no such port; for a tunnel, or anything else with port 0, give the address alone";
 /// How long to wait for the log to reach a time that is only just past, or nearly here.
 const PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(400);
@@ -25,79 +28,111 @@ const SHARDS_AT_ONCE: usize = 16;
 pub(super) struct Inquiry<'a> {
     pub client: &'a Client,
     pub summary: &'a Summary,
-    pub question: Question,
+}
+
+/// A question, and where its subject has been.
+struct Lead {
+    question: Question,
+    blocks: Vec<Search>,
+    /// That of today's policy.
+    current: Option<Search>,
+    /// Until then it waits for the log to reach its time.
+    give_up_at: Instant,
 }
 
 impl Inquiry<'_> {
-    pub async fn run(&self) -> Result<Finding> {
-        let Self { client, summary, question } = *self;
-        let (subject, times) = (question.subject, &question.times());
-        let (location, (Located { mut blocks, damage }, silent)) =
-            tokio::join!(client.locate(summary, subject), client.logged_blocks(summary, subject, times));
+    /// The findings are in the order of the `questions`.
+    pub async fn run(&self, questions: &[Question]) -> Result<Vec<Result<Finding>>> {
+        let Self { client, summary } = *self;
+        let subjects = Vec::from_iter(questions.iter().map(|it| it.subject));
+        let sought = Vec::from_iter(questions.iter().map(|it| (it.subject, it.times())));
+        let (locations, (located, silent)) =
+            tokio::join!(client.locate(summary, &subjects), client.logged_blocks(summary, &sought));
         ensure!(
             silent.len() < client.members().len() || !silent.iter().any(|why| why.contains(NO_LOG)),
             "there is no log of port blocks on any node that answers; set `log.directory` to keep one"
         );
-        let Location { search: current, is_unused_port, policy } = location?;
-        // This cluster's own may be too new for any file to tell of it.
-        blocks.extend(current);
-        if blocks.is_empty() {
-            ensure!(!is_unused_port, crate::output::Refused(NO_SUCH_PORT.to_owned()));
-            bail!(why_unknown(subject, silent.is_empty()));
+        let (mut findings, mut leads) = (BTreeMap::new(), Vec::new());
+        for (at, (location, Located { blocks, .. })) in locations?.into_iter().zip(&located).enumerate() {
+            let (question, Location { search: current, is_unused_port, policy }) = (questions[at], location);
+            // This cluster's own may be too new for any file to tell of it.
+            let blocks = Vec::from_iter(blocks | &current.into_iter().collect());
+            let lead = Lead { question, blocks, current, give_up_at: Instant::now() + patience(question) };
+            let finding = match question.subject {
+                _ if lead.blocks.is_empty() && is_unused_port => {
+                    Err(anyhow!(Refused(NO_SUCH_PORT.to_owned())))
+                }
+                subject if lead.blocks.is_empty() => Err(anyhow!(why_unknown(subject, silent.is_empty()))),
+                // Only another policy, or another cluster, can have had a subscriber in another shard.
+                Subject::Subscriber(address) if policy > FOUNDING || !self.is_all_kept(&lead).await => {
+                    Ok(self.survey(question, address, &lead.blocks).await)
+                }
+                _ => {
+                    leads.push((at, lead));
+                    continue;
+                }
+            };
+            findings.insert(at, finding);
         }
-        let blocks = Vec::from_iter(blocks);
-        let mut finding = match subject {
-            // Only another policy, or another cluster, can have had a subscriber in another shard.
-            Subject::Subscriber(address)
-                if policy > FOUNDING || !self.is_all_kept(&blocks, current).await =>
-            {
-                self.survey(address, &blocks).await
-            }
-            _ => self.search_places(&blocks, current).await,
-        };
-        finding.damage.extend(damage);
-        Ok(finding)
+        findings.extend(self.search_places(leads).await.into_iter().map(|(at, it)| (at, Ok(it))));
+        for (finding, Located { damage, .. }) in findings.values_mut().zip(located) {
+            finding.iter_mut().for_each(|it| it.damage.extend(damage.iter().cloned()));
+        }
+        Ok(findings.into_values().collect())
     }
 
-    /// Whether the only log of these `blocks` is the one that the `current` shard still keeps, and no earlier cluster has a say.
-    async fn is_all_kept(&self, blocks: &[Search], current: Option<Search>) -> bool {
-        blocks == current.as_slice() && self.gather(blocks, |_| true).await.0[0].is_up_to_date()
+    /// Whether the only log of its blocks is the one that the current shard still keeps, and no earlier cluster has a say.
+    async fn is_all_kept(&self, Lead { question, blocks, current, .. }: &Lead) -> bool {
+        blocks == current.as_slice()
+            && self.gather([(blocks[0], question.times(), true)]).await.0[0].is_up_to_date()
     }
 
-    async fn search_places(&self, blocks: &[Search], current: Option<Search>) -> Finding {
-        let give_up_at = Instant::now() + self.patience();
-        loop {
-            let (excerpts, silent) = self.gather(blocks, |search| current == Some(search)).await;
-            let is_doubtful = excerpts.iter().any(|excerpt| may_lack_step(excerpt, &silent));
-            let mut finding =
-                Finding::of_places(self.question, blocks.iter().copied().zip(excerpts).collect());
-            finding.nodes_not_searched.extend(silent);
-            if is_doubtful {
-                finding.answer.doubt_calendar();
+    /// Each finding has the number of its lead.
+    async fn search_places(&self, mut leads: Vec<(usize, Lead)>) -> BTreeMap<usize, Finding> {
+        let mut findings = BTreeMap::new();
+        while !leads.is_empty() {
+            let searches = leads.iter().flat_map(|(_, lead)| {
+                lead.blocks.iter().map(|&it| (it, lead.question.times(), lead.current == Some(it)))
+            });
+            let (excerpts, silent) = self.gather(searches).await;
+            let (mut excerpts, now) = (excerpts.into_iter(), Instant::now());
+            leads.retain(|(at, Lead { question, blocks, current, give_up_at })| {
+                let places = Vec::from_iter(blocks.iter().copied().zip(&mut excerpts));
+                let is_doubtful = places.iter().any(|(_, excerpt)| may_lack_step(excerpt, &silent));
+                let mut finding = Finding::of_places(*question, places);
+                finding.nodes_not_searched.extend(silent.iter().cloned());
+                if is_doubtful {
+                    finding.answer.doubt_calendar();
+                }
+                let may_close = finding.answer.gap.is_some() && now < *give_up_at && current.is_some();
+                findings.insert(*at, finding);
+                may_close
+            });
+            let behind =
+                BTreeSet::from_iter(leads.iter().filter_map(|(_, it)| it.current).map(Search::shard));
+            if !behind.is_empty() {
+                self.await_checkpoints(&Vec::from_iter(behind)).await;
             }
-            let may_close = finding.answer.gap.is_some() && Instant::now() < give_up_at;
-            let Some(search) = current.filter(|_| may_close) else { return finding };
-            self.await_checkpoints(&[search.shard()]).await;
         }
+        findings
     }
 
     /// For a subscriber that may have been in any shard, besides those where it was `found`.
-    async fn survey(&self, address: IpAddr, found: &[Search]) -> Finding {
-        let (mut survey, mut finding) = (
-            Survey::new(self.question.times(), self.question.shards),
-            Finding::new(self.question, Answer::default()),
-        );
+    async fn survey(&self, question: Question, address: IpAddr, found: &[Search]) -> Finding {
+        let (mut survey, mut finding) =
+            (Survey::new(question.times(), question.shards), Finding::new(question, Answer::default()));
         let is_own = |shard: ShardId| shard.index() < self.summary.shards;
         let own = (0..self.summary.shards as u16).map(ShardId);
         let mut wanted = BTreeSet::from_iter(found.iter().map(|search| search.shard()).chain(own));
-        let (patience, mut give_up_at) = (self.patience(), None);
+        let (patience, mut give_up_at) = (patience(question), None);
         while !wanted.is_empty() {
             let mut behind = Vec::new();
             let searches = Vec::from_iter(wanted.iter().map(|&shard| Search::Subscriber(shard, address)));
             for searches in searches.chunks(SHARDS_AT_ONCE) {
-                let (excerpts, silent) = self.gather(searches, |search| is_own(search.shard())).await;
+                let (excerpts, silent) =
+                    self.gather(searches.iter().map(|&it| (it, question.times(), is_own(it.shard())))).await;
                 let mut excerpts = Vec::from_iter(searches.iter().map(|search| search.shard()).zip(excerpts));
-                self.client.count_shards(self.summary, &mut excerpts, &self.question.times()).await;
+                self.client.count_shards(self.summary, &mut excerpts, &question.times()).await;
                 for (shard, mut excerpt) in excerpts {
                     finding.damage.extend(excerpt.damage.drain(..));
                     let is_doubtful = may_lack_step(&excerpt, &silent);
@@ -121,28 +156,23 @@ impl Inquiry<'_> {
         finding
     }
 
-    /// What the files have for each search, with the owner's word where it `is_current`; and the nodes that could not be searched.
+    /// What the files have for each search, with the owner's word if it is marked as current; and the nodes that could not be searched.
     async fn gather(
         &self,
-        searches: &[Search],
-        is_current: impl Fn(Search) -> bool,
+        searches: impl IntoIterator<Item = (Search, RangeInclusive<u64>, bool)>,
     ) -> (Vec<Excerpt>, Vec<String>) {
-        let Self { client, summary, question } = *self;
-        let (mut excerpts, silent) = client.block_events(summary, searches, &question.times()).await;
-        let current = searches.iter().zip(&mut excerpts).filter(|(search, _)| is_current(**search));
-        let (shards, current): (Vec<_>, Vec<_>) = current.map(|(search, it)| (search.shard(), it)).unzip();
-        for (excerpt, present) in current.into_iter().zip(client.calendars(summary, &shards).await) {
-            excerpt.add_present(present, summary.shards as u16);
+        let Self { client, summary } = *self;
+        let (searches, current): (Vec<_>, Vec<_>) = searches
+            .into_iter()
+            .map(|(it, times, is_current)| ((it, times), is_current.then_some(it.shard())))
+            .unzip();
+        let (mut excerpts, silent) = client.block_events(summary, &searches).await;
+        let shards = Vec::from_iter(BTreeSet::from_iter(current.iter().flatten().copied()));
+        let calendars = BTreeMap::from_iter(shards.iter().zip(client.calendars(summary, &shards).await));
+        for (excerpt, shard) in excerpts.iter_mut().zip(current) {
+            shard.inspect(|shard| excerpt.add_present(calendars[shard].clone(), summary.shards as u16));
         }
         (excerpts, silent)
-    }
-
-    /// How long to wait for the log to reach the time.
-    fn patience(&self) -> Duration {
-        let now_ms = calendar_ms();
-        let recent = now_ms.saturating_sub(2 * CHECKPOINT_EVERY.as_millis() as u64)
-            ..now_ms + PATIENCE.as_millis() as u64;
-        if recent.contains(self.question.times().end()) { PATIENCE } else { Duration::ZERO }
     }
 
     async fn await_checkpoints(&self, shards: &[ShardId]) {
@@ -154,6 +184,14 @@ impl Inquiry<'_> {
         }
         sleep(LOOK_EVERY).await;
     }
+}
+
+/// How long to wait for the log to reach the time.
+fn patience(question: Question) -> Duration {
+    let now_ms = calendar_ms();
+    let recent =
+        now_ms.saturating_sub(2 * CHECKPOINT_EVERY.as_millis() as u64)..now_ms + PATIENCE.as_millis() as u64;
+    if recent.contains(question.times().end()) { PATIENCE } else { Duration::ZERO }
 }
 
 /// A step is on two disks. Without those and the owner, one may have come that nobody here knows of.

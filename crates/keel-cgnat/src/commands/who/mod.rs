@@ -11,7 +11,6 @@ mod source;
 pub(super) mod time;
 mod words;
 
-use std::collections::VecDeque;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -20,7 +19,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use tokio::task::{LocalSet, spawn_local};
+use tokio::task::LocalSet;
 
 use self::finding::{Finding, GAP};
 use self::question::{Clock, Question};
@@ -30,9 +29,6 @@ use crate::block_log::{Archive, Subject};
 use crate::config::Config;
 use crate::output::{self, WrongArgument, printable};
 use crate::process::block_on;
-
-/// Of a file's questions. Each keeps a disk busy on every node.
-const AT_ONCE: usize = 4;
 
 /// The arguments of `keel who`.
 #[derive(clap::Args)]
@@ -128,8 +124,9 @@ impl Who {
         let rows = fs::read(file).map_err(Into::into).and_then(|bytes| self.rows_in(&bytes));
         let mut rows = rows.with_context(|| file.display().to_string())?;
         rows.iter_mut().for_each(|row| row.question.shards = self.shards);
+        let questions = Vec::from_iter(rows.iter().map(|row| row.question));
         let findings = block_on(
-            LocalSet::new().run_until(async { search_all(self.source(config).await?, &rows).await }),
+            LocalSet::new().run_until(async { self.source(config).await?.search_all(&questions).await }),
         )?;
         let status = match findings.iter().any(Result::is_err) {
             true => 1,
@@ -143,17 +140,6 @@ impl Who {
         };
         Ok((text, status))
     }
-}
-
-/// The findings are in the order of the rows.
-async fn search_all(source: Source, rows: &[Row]) -> Result<Vec<Result<Finding>>> {
-    let mut searches = rows.iter().map(|row| spawn_local(source.clone().search(row.question)));
-    let (mut running, mut findings) = (VecDeque::from_iter(searches.by_ref().take(AT_ONCE)), Vec::new());
-    while let Some(search) = running.pop_front() {
-        findings.push(search.await?);
-        running.extend(searches.next());
-    }
-    Ok(findings)
 }
 
 fn row_as_json((row, finding): (&Row, &Result<Finding>)) -> Value {
