@@ -140,6 +140,7 @@ fn follow(wire: &str, capabilities: u64) -> Result<()> {
     let n0 = hosts.get_mut("n0").context("no n0")?;
     n0.run("until keel who $(keel flows --protocol icmp | awk 'END { print $3 }'); do sleep 1; done")?;
     if wire == "VXLAN" {
+        start_api_and_snmp(n0)?;
         look_after(n0)?;
     }
     // The package has what a shell and `man` look for, and removing it spares the key.
@@ -149,6 +150,22 @@ fn follow(wire: &str, capabilities: u64) -> Result<()> {
          complete -p keel
          dpkg --no-triggers --purge keel
          test -s /etc/keel/key",
+    )
+}
+
+/// By their units, and so as the service's user.
+fn start_api_and_snmp(host: &mut Host) -> Result<()> {
+    host.run(
+        r#"token=$(keel api-token test --roles monitor)
+           systemctl enable --now keel-api
+           until curl --silent --fail --oauth2-bearer $token http://127.0.0.1:8080/v1/status | grep '"flows"'; do sleep 0.2; done
+           printf 'master agentx\nagentXPerms 0660 0750 root keel\nagentXSocket /run/agentx\nrocommunity secret 127.0.0.1\n' >snmpd.conf
+           snmpd -C -c snmpd.conf udp:127.0.0.1:161
+           echo 'OPTIONS="--agentx /run/agentx"' >/etc/default/keel-snmp
+           systemctl enable --now keel-snmp
+           keel snmp --mib >KEEL-MIB.txt
+           until snmpget -v2c -c secret -m ./KEEL-MIB.txt 127.0.0.1 keelAnswers.0 2>&1 | grep 'true(1)'; do sleep 0.2; done
+           test $(stat -c %U /proc/$(cat /run/keel-api.pid)/ /proc/$(cat /run/keel-snmp.pid)/ | uniq) = keel"#,
     )
 }
 
