@@ -392,7 +392,7 @@ impl Neighbours {
         Forwarding {
             on_each_side: has_one(Side::Inside) && has_one(Side::Outside),
             on_the_inside: has_one(Side::Inside),
-            is_doubtful: lost != self.routes_without(|it| it.hop.up || it.standing == Standing::Forwarding),
+            is_doubtful: lost != self.routes_without(Neighbour::surely_sends),
             lost,
             senders: senders.map(|it| it.tag).collect(),
         }
@@ -676,6 +676,12 @@ impl Neighbour {
 
     fn is_there(&self) -> bool {
         self.hop.up || self.standing > Standing::Lost
+    }
+
+    /// A router that learns its routes by BGP has none to this node while their session is down, whatever BFD says.
+    fn surely_sends(&self) -> bool {
+        self.hop.up && self.bgp.as_ref().is_none_or(Speaker::is_established)
+            || self.standing == Standing::Forwarding
     }
 
     fn note_packet(&mut self, at: Time, came_here: bool) {

@@ -19,7 +19,7 @@ pub struct Forwarding {
     pub on_the_inside: bool,
     /// What lies only behind those that are.
     pub lost: Vec<Cut>,
-    /// Whether one that is needed has no BFD, and sends nothing at the moment.
+    /// Whether one that is needed has no BFD and sends nothing at the moment, or has no BGP session.
     pub is_doubtful: bool,
     /// Those without BFD that have just sent this node packets, each by a hash of where it leads.
     pub senders: Vec<u32>,

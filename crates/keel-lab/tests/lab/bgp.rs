@@ -13,12 +13,15 @@ use serde_json::Value;
 
 use crate::apply::apply;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{QUIET, TestLab, spec};
+use crate::support::sockets::{UdpFlow, deliver};
+use crate::support::{QUIET, TestLab, server, spec, subscriber};
 
 const POOL: &str = "198.18.0.0/24";
 const ALL: [usize; 3] = [0, 1, 2];
 /// Only BFD can take a silent node's routes away so soon: BGP would wait for 30 s.
 const BY_BFD: Duration = Duration::from_secs(2);
+/// A node that waited for BGP's own timer would take at least 17 s.
+const BEFORE_HOLD_TIME: Duration = Duration::from_secs(10);
 
 type Step = fn(&Cluster, usize) -> Result<()>;
 
@@ -99,6 +102,59 @@ fn routes_soon_return_to_a_router_that_stalled() -> Result<()> {
     ensure!(logs.contains("it has ended the session") && !logs.contains("does not answer with a TTL"), logs);
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
+}
+
+/// Each router ends its sessions, and no node hears of that.
+#[test]
+fn routes_soon_return_after_the_links_have_failed() -> Result<()> {
+    for routing in [Routing::Bird, Routing::Frr] {
+        let lab = TestLab::of(&Spec { bgp: Some(routing), ipv6: true, ..spec(3, &[])? })?;
+        fail_links(&lab)?;
+        let repaired = Instant::now();
+        expect_routes(&lab, &[POOL.to_owned()], &ALL)?;
+        println!("With {routing:?} they were back within {:?}.", repaired.elapsed());
+        ensure!(repaired.elapsed() < BEFORE_HOLD_TIME, "{routing:?} took {:?}", repaired.elapsed());
+    }
+    Ok(())
+}
+
+/// Their BFD is back long before, so the outage seems to be over.
+#[test]
+fn flows_keep_their_mappings_while_the_routers_take_no_session() -> Result<()> {
+    let lab = TestLab::of(&Spec {
+        bgp: Some(Routing::Bird),
+        ..spec(3, &["timeouts.udp_s=4", "nat.port_rest_s=1"])?
+    })?;
+    let open = |host| UdpFlow::open(&lab, subscriber(host, 5000), server(host, 7000));
+    let flows = (1..=24).map(open).collect::<Result<Vec<_>>>()?;
+    let filter = |rules| {
+        Side::ALL.into_iter().try_for_each(|it| lab.router(it).run(command("nft").arg(rules)).map(drop))
+    };
+    filter("table inet bgp { chain input { type filter hook input priority -10; tcp dport 179 drop; }; }")?;
+    fail_links(&lab)?;
+    wait::sleep(Duration::from_secs(8))?;
+    filter("delete table inet bgp")?;
+    wait::until("the routes", || {
+        let routes = [routes(&lab, Side::Inside, "-4")?, routes(&lab, Side::Outside, "-4")?];
+        ensure!(routes.iter().all(|it| !it.is_empty()), "{routes:?}");
+        Ok(())
+    })?;
+    for flow in flows {
+        assert_eq!(deliver(&flow.client, flow.remote, &flow.server)?, flow.external, "the mapping changed");
+        flow.expect_alive()?;
+    }
+    Ok(())
+}
+
+/// Those between all nodes and the routers, for three seconds.
+fn fail_links(lab: &TestLab) -> Result<()> {
+    let nft = |rules: &str| lab.cluster().switch().namespace().run(command("nft").arg(rules)).map(drop);
+    let ports = format!("{{ {} }}", ALL.map(|node| format!("wire{}", 10 + node)).join(", "));
+    nft(&format!(
+        "table bridge links {{ chain c {{ type filter hook forward priority -1; iifname {ports} drop; oifname {ports} drop; }}; }}"
+    ))?;
+    wait::sleep(Duration::from_secs(3))?;
+    nft("delete table bridge links")
 }
 
 #[test]

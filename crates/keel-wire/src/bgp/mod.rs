@@ -25,7 +25,7 @@ pub(crate) use self::tcp::{MTU, PORT, TTL, is_segment};
 /// The wait before the next connection doubles between these.
 const SHORTEST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// For the router to take a connection.
+/// For the router to take a connection, or to show that it still has one.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum State {
@@ -43,6 +43,9 @@ pub(crate) struct Speaker {
     wait: Duration,
     /// What it announces while BFD is up.
     routes: BTreeSet<IpNet>,
+    had_bfd: bool,
+    /// When BFD last went up or down, if the router has sent no segment since.
+    doubted_at: Option<Time>,
     /// Why the last connection ended, until another is established.
     trouble: Option<String>,
 }
@@ -55,6 +58,8 @@ impl Speaker {
             state: State::Idle(Time::default()),
             wait: SHORTEST_WAIT,
             routes: BTreeSet::new(),
+            had_bfd: false,
+            doubted_at: None,
             trouble: None,
         }
     }
@@ -73,6 +78,7 @@ impl Speaker {
         let source = ipv6::addresses(packet).filter(|_| packet[0] >> 4 == 6).map(|(from, _)| from.into());
         if source.or(ipv4::source(packet).map(Into::into)) == Some(self.peering.ends.router()) {
             self.connection.handle(now, packet);
+            self.doubted_at = None;
         }
     }
 
@@ -107,7 +113,16 @@ impl Speaker {
             }
             _ => {}
         }
+        let has_bfd_changed = std::mem::replace(&mut self.had_bfd, has_bfd) != has_bfd;
         let State::Connected(session) = &mut self.state else { return Ok(()) };
+        // A router ends the session when BFD goes down. Its word of that may be lost with the link, and its resets have another TTL.
+        if has_bfd_changed {
+            session.hasten_keepalive(now);
+            self.doubted_at.get_or_insert(now);
+        }
+        if self.doubted_at.take_if(|&mut at| now.since(at) > CONNECT_TIMEOUT).is_some() {
+            return Err("it has not answered since BFD went down".into());
+        }
         let (was_established, is_open) =
             (session.is_established(), self.connection.receive(&mut session.input));
         let outcome = session.run(now, Some(&self.routes).filter(|_| has_bfd));
@@ -120,6 +135,10 @@ impl Speaker {
             self.wait = SHORTEST_WAIT;
         }
         outcome.and(is_open.then_some(()).ok_or_else(|| "it has closed the connection".into()))
+    }
+
+    pub fn is_established(&self) -> bool {
+        matches!(&self.state, State::Connected(session) if session.is_established())
     }
 
     /// Why it is not established, if it has failed.

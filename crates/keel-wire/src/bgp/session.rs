@@ -63,6 +63,10 @@ impl Session {
         self.announces = None;
     }
 
+    pub fn hasten_keepalive(&mut self, now: Time) {
+        self.keepalive_at = now;
+    }
+
     /// Reads its input, and brings the router to these routes, or to none. An error says why the session has ended.
     pub fn run(&mut self, now: Time, routes: Option<&BTreeSet<IpNet>>) -> Result<(), String> {
         let (input, mut read) = (std::mem::take(&mut self.input), 0);
