@@ -36,7 +36,7 @@ use crate::block_log::{Files, FlowStore, Salvage};
 
 const POOL: &str = "nat.pool";
 const FIRST_WITH_LANES: Format = Format::of_runtime(16);
-const OVER_UDP: &str = "`log.protocol` is over UDP, so no node can tell if the collector misses events; \
+const OVER_UDP: &str = "is over UDP, so no node can tell if the collector misses events; \
     use TCP, or watch its sequence numbers and run `keel resend`";
 const NO_ACCOUNTS: &str = "NetFlow 9 has no field for an account, so the collector is sent nothing of `[radius]`; \
     use IPFIX or syslog, or ask `keel who`";
@@ -219,14 +219,15 @@ impl function::Plan for NodePlan {
         let misplaced = self.plan.check_places_of_forwards().err();
         let misplaced = misplaced.map(|error| format!("in a cluster that this file founds, {error}"));
         let lacks_accounts = self.radius.is_some() && self.log.protocol == CollectorProtocol::Netflow9Udp;
-        let is_lossy = self.log.collector.is_some() && self.log.protocol.is_udp()
-            || self.log.more_collectors.iter().any(|it| it.protocol.is_udp());
+        let is_lossy = self.log.collector.is_some() && self.log.protocol.is_udp();
+        let more_lossy = self.log.more_collectors.iter().filter(|it| it.protocol.is_udp());
         self.plan
             .dead_rules()
             .into_iter()
             .chain(self.plan.wasteful_layouts())
             .chain(misplaced)
-            .chain(is_lossy.then(|| OVER_UDP.to_owned()))
+            .chain(is_lossy.then(|| format!("`log.protocol` {OVER_UDP}")))
+            .chain(more_lossy.map(|it| format!("`log.more_collectors[{:?}].protocol` {OVER_UDP}", it.name)))
             .chain(lacks_accounts.then(|| NO_ACCOUNTS.to_owned()))
             .collect()
     }

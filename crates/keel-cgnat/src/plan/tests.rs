@@ -167,3 +167,16 @@ fn the_rest_of_ports_is_in_the_policy() {
     let back = in_force.steps_to(&*in_force.with_policy(own.policy()).unwrap()).unwrap();
     assert_eq!(in_force.with_policy(&back[0]).unwrap().rest().as_secs(), 1);
 }
+
+#[test]
+fn the_collector_that_is_over_udp_is_named() {
+    let log = "directory = 'blocks'\ncollector = '192.0.2.1:514'\nprotocol = 'syslog-tcp'\n\
+               more_collectors = [{ name = 'siem', address = '192.0.2.2:514', protocol = 'syslog-udp' }]";
+    let settings = toml::from_str("subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = ['198.18.0.0/30']");
+    let plan = NodePlan::new(Plan::new(settings.unwrap(), 2).unwrap(), toml::from_str(log).unwrap(), None);
+    let warnings = function::Plan::warnings(&plan);
+    assert!(
+        matches!(&warnings[..], [it] if it.starts_with("`log.more_collectors[\"siem\"].protocol` is over UDP")),
+        "{warnings:?}"
+    );
+}

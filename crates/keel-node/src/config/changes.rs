@@ -72,12 +72,34 @@ fn compare_by_name(name: &str, old: &[Value], new: &[Value]) -> Option<Vec<Strin
 }
 
 fn compare_items(name: &str, old: &[Value], new: &[Value]) -> Vec<String> {
-    let [old, new] = [old, new].map(|items| Vec::from_iter(items.iter().enumerate().map(describe)));
+    let kept = kept_in_order(old, new);
+    let lines = |items: &[Value], side: usize| {
+        let kept = BTreeSet::from_iter(kept.iter().map(|places| places[side]));
+        Vec::from_iter(
+            items.iter().enumerate().filter(|(at, it)| !(it.is_object() && kept.contains(at))).map(describe),
+        )
+    };
     let only_in = |these: &[String], others: &[String], sign| {
         let others = BTreeSet::from_iter(others);
         Vec::from_iter(these.iter().filter(|it| !others.contains(it)).map(|it| format!("{sign} {name} {it}")))
     };
+    let (old, new) = (lines(old, 0), lines(new, 1));
     [only_in(&old, &new, '-'), only_in(&new, &old, '+')].concat()
+}
+
+/// The places in each list of the most items that both have in the same order. The order of rules matters, but not their numbers.
+fn kept_in_order(old: &[Value], new: &[Value]) -> Vec<[usize; 2]> {
+    let mut places = BTreeMap::<_, Vec<_>>::new();
+    new.iter().enumerate().rev().for_each(|(at, it)| places.entry(it.to_string()).or_default().push(at));
+    // Patience sorting. Each pair has the one before it in its run, and `ends` the last pair of the best run of each length.
+    let (mut pairs, mut ends) = (Vec::<([usize; 2], Option<usize>)>::new(), Vec::<usize>::new());
+    for (from, item) in old.iter().enumerate() {
+        let Some(to) = places.get_mut(&item.to_string()).and_then(Vec::pop) else { continue };
+        let length = ends.partition_point(|&end| pairs[end].0[1] < to);
+        pairs.push(([from, to], ends[..length].last().copied()));
+        ends.splice(length..ends.len().min(length + 1), [pairs.len() - 1]);
+    }
+    std::iter::successors(ends.last().copied(), |&at| pairs[at].1).map(|at| pairs[at].0).collect()
 }
 
 fn describe((at, item): (usize, &Value)) -> String {
@@ -108,6 +130,24 @@ mod tests {
         let new =
             policy(json!([{ "name": "b", "rules": [{ "action": "drop" }] }, { "name": "a", "limit": 2 }]));
         assert_eq!(changes(&old, &new), [r#"- classes["a"].limit = 1"#, r#"+ classes["a"].limit = 2"#]);
+    }
+
+    #[test]
+    fn entries_that_only_get_other_numbers_give_no_line_and_one_that_moves_does() {
+        let policy = |ports: &[u16]| {
+            Policy::of(
+                &json!({ "version": 1, "rules": Vec::from_iter(ports.iter().map(|it| json!({ "port": it }))) }),
+            )
+        };
+        for (new, lines) in [
+            (&[2, 3, 4][..], &["- rules [0]: port = 1"][..]),
+            (&[1, 9, 2, 3, 4], &["+ rules [1]: port = 9"]),
+            (&[2, 3, 4, 1], &["- rules [0]: port = 1", "+ rules [3]: port = 1"]),
+            (&[4, 1, 2, 3], &["- rules [3]: port = 4", "+ rules [0]: port = 4"]),
+            (&[1, 2, 2, 3, 4], &["+ rules [2]: port = 2"]),
+        ] {
+            assert_eq!(changes(&policy(&[1, 2, 3, 4]), &policy(new)), lines);
+        }
     }
 
     #[test]
