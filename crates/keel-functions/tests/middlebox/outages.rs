@@ -1,10 +1,11 @@
 //! Which records an outage keeps, and for how long (rule 9).
 
+use keel_functions::DropReason;
 use keel_state::{Cut, ShardId, Side};
 
 use crate::partial_outages::routes;
 use crate::rig::{Connection, PASS, Rig};
-use crate::wire::{CLIENT, SERVER, Tcp, ping, udp};
+use crate::wire::{CLIENT, SERVER, Tcp, ping, subscriber, udp};
 
 pub fn go_without_routers(rig: &mut Rig, seconds: f64) {
     for (is_routed, seconds) in [(false, seconds), (true, 0.0)] {
@@ -233,4 +234,57 @@ fn an_outage_keeps_a_flow_when_it_returns_after_one_of_another_kind() {
     }
     assert_eq!(rig.live_flows(), 1, "it has expired with no time of service");
     assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
+}
+
+/// Either every server sent into the outage and will send again, or every flow has ended. The owner has seen the same packets.
+#[test]
+fn a_flow_that_got_time_back_keeps_its_room_from_a_new_one() {
+    let mut rig = Rig::new("flows.max = 96");
+    let inside = |flow: u32| subscriber(flow % 4, 1 + flow as u16);
+    let open = |rig: &mut Rig, flow| rig.outbound(&udp(inside(flow), SERVER));
+    let externals = Vec::from_iter((0..).map_while(|flow| open(&mut rig, flow).ok()));
+    assert!(externals.len() > 80);
+    rig.wait(290.0);
+    go_without_routers(&mut rig, 2.0);
+    rig.wait(299.0);
+    assert_eq!(open(&mut rig, 1000), Err(DropReason::TableFull));
+    for (flow, external) in (0..).zip(externals) {
+        assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(inside(flow)));
+    }
+}
+
+/// Ten flows open in each second of service, and so take 4,200 records for their timeout and their rest, and 3,000 for one more timeout.
+/// From the 500th second on, a `fault` comes after every so many flows. Returns how many are refused.
+fn refusals_through(every: u32, fault: impl Fn(&mut Rig)) -> usize {
+    let mut rig = Rig::new("flows.max = 7600");
+    let is_refused = |&flow: &u32| {
+        if flow.checked_sub(5000).is_some_and(|it| it % every == 0) {
+            fault(&mut rig);
+        }
+        rig.wait(0.1);
+        rig.outbound(&udp(subscriber(flow % 499, 1 + (flow / 499) as u16), SERVER)).is_err()
+    };
+    (0..16_000).filter(is_refused).count()
+}
+
+#[test]
+fn no_number_of_outages_fills_a_table_that_has_room_for_one_more_timeout() {
+    for (every, seconds) in [(u32::MAX, 1.2), (3000, 1.2), (600, 1.2), (600, 20.0), (48, 1.2), (18, 1.2)] {
+        assert_eq!(
+            refusals_through(every, |rig| go_without_routers(rig, seconds)),
+            0,
+            "{every}, {seconds} s"
+        );
+    }
+}
+
+/// The new owner cannot tell which records have had the outage's time, and gives it to all again.
+#[test]
+#[should_panic = "the table has filled"]
+fn open_bug_outages_that_takeovers_follow_fill_no_table() {
+    let fault = |rig: &mut Rig| {
+        go_without_routers(rig, 1.2);
+        rig.take_over();
+    };
+    assert_eq!(refusals_through(18, fault), 0, "the table has filled");
 }

@@ -25,5 +25,21 @@ pub(super) fn records(flows_per_s: f64, Settings { timeouts, nat, log, .. }: &Se
     };
     // Blocks are about half full.
     let for_block = if log.is_enabled() { (2.0 / f64::from(nat.port_block)).min(1.0) } else { 0.0 };
-    flows_per_s * (port_s * (1.0 + for_block) + flow_s * beside_port) / FILL
+    let usual_s = port_s * (1.0 + for_block) + flow_s * beside_port;
+    // An outage starts the timeout of every UDP flow again, and no new flow may take its room meanwhile (rule 9).
+    let credited_s = (DNS * dns_s + UDP * timeouts.udp_s) * (1.0 + for_block + beside_port);
+    flows_per_s * (usual_s / FILL).max(usual_s + credited_s)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_has_room_for_the_time_that_an_outage_gives_back() {
+        let file =
+            "subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = ['198.18.0.1']\ntimeouts.udp_s = 3000";
+        // With no fault it holds 772 s of new flows, of which UDP's timeouts are 452.
+        assert_eq!(records(1.0, &toml::from_str(file).unwrap()).round(), 1225.0);
+    }
 }
