@@ -34,7 +34,7 @@ impl<L: Layout> Service for Nat<L> {
     }
 
     fn set_plan(function: &mut Middlebox<L>, node: &NodePlan) {
-        function.set_plan(node.plan.clone());
+        function.set_plan(node.for_worker().clone());
     }
 
     fn require_policy(function: &mut Middlebox<L>, version: u64) {

@@ -68,6 +68,7 @@ impl function::Plan for NodePlan {
         (next.policy.cluster, next.policy.origin) = (policy.cluster, policy.origin.clone());
         (next.takes_realms, next.wire_lacks) = (self.takes_realms, self.wire_lacks.clone());
         (next.floods, next.radius) = (self.floods.clone(), self.radius.clone());
+        next.go_on_avoiding(self);
         Ok(Arc::new(next))
     }
 

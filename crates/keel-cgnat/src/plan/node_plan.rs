@@ -1,6 +1,7 @@
 //! What a node's file and the cluster's policy come to.
 
-use std::sync::Arc;
+use std::net::Ipv4Addr;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use keel_functions::{LogSettings, Plan};
 use keel_node::function::{self, Policy};
@@ -22,6 +23,10 @@ pub struct NodePlan {
     pub wire_lacks: Vec<String>,
     /// The plan's.
     pub(super) policy: Policy,
+    /// The addresses that the workers avoid because of floods. All versions of a node's plan share this.
+    avoided: Arc<Mutex<Vec<Ipv4Addr>>>,
+    /// Those of the time when this version was made, and the plan without them.
+    variant: Option<(Vec<Ipv4Addr>, Arc<Plan>)>,
 }
 
 impl NodePlan {
@@ -35,7 +40,25 @@ impl NodePlan {
             radius: None,
             takes_realms: false,
             wire_lacks: Vec::new(),
+            avoided: Arc::default(),
+            variant: None,
         }
+    }
+
+    pub(crate) fn avoided(&self) -> MutexGuard<'_, Vec<Ipv4Addr>> {
+        self.avoided.lock().expect("nothing panics under this lock")
+    }
+
+    /// Makes ready to avoid what the `last` version does. If the policy needs those addresses, their blackholes are soon ended.
+    pub(super) fn go_on_avoiding(&mut self, last: &Self) {
+        let avoided = Some(last.avoided().clone()).filter(|it| !it.is_empty());
+        self.variant = avoided.and_then(|it| self.plan.avoiding(&it).ok().map(|plan| (it, Arc::new(plan))));
+        self.avoided = last.avoided.clone();
+    }
+
+    /// What a worker goes by when it takes up this version.
+    pub(crate) fn for_worker(&self) -> &Arc<Plan> {
+        self.variant.as_ref().filter(|(it, _)| *it == *self.avoided()).map_or(&self.plan, |(_, plan)| plan)
     }
 }
 

@@ -180,3 +180,15 @@ fn the_collector_that_is_over_udp_is_named() {
         "{warnings:?}"
     );
 }
+
+#[test]
+fn a_new_version_avoids_a_blackholed_address_from_the_start_unless_that_has_been_released() {
+    let (first, address) = (file("'198.18.0.0/28'"), [198, 18, 0, 1].into());
+    first.downcast::<NodePlan>().avoided().push(address);
+    let next = successor(&*first, text(first.policy()).replace(":0,", ":2,").as_bytes()).unwrap();
+    let next = next.downcast::<NodePlan>();
+    let excluded = |plan: &Plan| serde_json::to_string(plan.policy()).unwrap().contains("198.18.0.1/32");
+    assert!(!excluded(&next.plan) && excluded(next.for_worker()));
+    first.downcast::<NodePlan>().avoided().clear();
+    assert!(!excluded(next.for_worker()));
+}

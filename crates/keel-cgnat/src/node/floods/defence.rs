@@ -24,7 +24,7 @@ use crate::block_log::ask;
 use crate::config::Blackhole;
 use crate::config::Config;
 use crate::node::walk;
-use crate::plan::within;
+use crate::plan::{NodePlan, within};
 use crate::steering::Routes;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -156,9 +156,12 @@ impl Defence {
         }
     }
 
-    /// Keeps the workers off the avoided addresses. Each new version of the policy undoes that until the next look.
+    /// Keeps the workers off the avoided addresses.
     async fn avoid<L: Layout>(&mut self) -> Result<()> {
-        let (base, avoided) = (within(&*self.node.plan()).clone(), self.board.state().blackholes.avoided());
+        let avoided = self.board.state().blackholes.avoided();
+        // This comes first, so that no version after `base` goes on avoiding an address that has been released.
+        self.node.plan().downcast::<NodePlan>().avoided().retain(|it| avoided.contains(it));
+        let base = within(&*self.node.plan()).clone();
         let plan = match &self.variant {
             None if avoided.is_empty() => return Ok(()),
             Some(_) if avoided.is_empty() => base.clone(),
@@ -168,6 +171,7 @@ impl Defence {
                 Arc::new(spawn_blocking(move || base.avoiding(&avoided)).await??)
             }
         };
+        self.node.plan().downcast::<NodePlan>().avoided().clone_from(&avoided);
         let mut have_all = true;
         for worker in 0..self.node.workers() {
             let plan = plan.clone();
