@@ -45,7 +45,7 @@ impl Boundaries {
             incarnation: power(&[8, 16, 31, 32, 53, 63]),
             revision: power(&[8, 16, 31]) as u32,
             // Each ends with its count's highest bit.
-            counters: [power(&[16, 31, 32, 32, 47]), power(&[16, 31, 32, 32, 48])],
+            counters: [power(&[16, 31, 32, 32, 37]), power(&[16, 31, 32, 32, 48])],
             event_number: power(&[16, 31, 32, 32, 53]),
         }
     }
