@@ -18,6 +18,7 @@ Only the last was built.
 
 Bits 38 to 47 of that count are already lent to TCP's tracker while a segment is resent in pieces. They now have the time gained, in quarters of a second, as a floating-point number that reaches 68 minutes.
 A deadline's lowest bit says whether a fault or a packet set it, and so whether they hold. So no packet clears them, and the fast path is unchanged. The count begins again after 2^38 packets, in place of 2^48.
+The simulator's aged flows began just short of 2^47 packets, so seven of its tests failed once this had landed. They now begin short of 2^37.
 
 Every error is towards keeping a flow: the rounding, a gain of over 68 minutes, and a connection that has those bits on loan.
 
@@ -25,6 +26,7 @@ Every error is towards keeping a flow: the rounding, a gain of over 68 minutes, 
 
 The old timeout of a flow is not known. Each worker notes when it took a policy with other timeouts, or other members of a class while any has its own, and no flow counts as silent from before that.
 A node that starts takes the time of the policy's last change, of whatever kind. Taking that time always would need no state, but each edit through the API would then keep a late Stop from ending anything.
+That spares the present customer, but [can leave the last one's flows](bugs/a-late-stop-across-a-change-of-policy-ends-no-flow.md).
 
 ## The excuses of the test of all settings
 

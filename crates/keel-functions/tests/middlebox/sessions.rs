@@ -245,6 +245,23 @@ fn a_longer_timeout_is_not_taken_for_silence() {
     assert_eq!(line.live(), [2]);
 }
 
+/// journal/bugs/a-late-stop-across-a-change-of-policy-ends-no-flow.md
+#[test]
+#[should_panic(expected = "the last customer's flow is left")]
+fn open_bug_a_late_stop_across_a_change_of_timeouts() {
+    let mut line = Line::new("subscribers.max_sessions = 10");
+    line.hear(1, Start);
+    line.open(1);
+    line.wait(4);
+    let stop = line.bare(1, Stop);
+    line.wait(4);
+    line.open(2);
+    line.rig.apply(ROOM);
+    line.take(stop);
+    assert!(line.live().contains(&2), "the next customer has lost its flow");
+    assert_eq!(line.live(), [2], "the last customer's flow is left");
+}
+
 #[test]
 fn flows_from_before_a_session_end_though_their_customer_was_never_heard_of() {
     for (has_record, is_dated) in [(true, true), (false, true), (true, false)] {
