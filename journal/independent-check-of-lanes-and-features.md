@@ -10,7 +10,7 @@ The check was written from the manual alone, and shares no code with Keel or `au
 | A subscriber that changes shard, for a layout or 1:1 NAT, leaves its RADIUS session behind. A repeat of the last customer's Stop, with no times, then ends the present customer's flows. The next account's Start ended none | `d6579f34` | No change of shard | [Open](bugs/a-session-stays-in-its-old-shard.md). On `e7722adc` only the repeated Stop is still wrong |
 | `PORT` commands in one segment pass one for each retransmission: two take 0.2 s, four 0.8 s and eight 13.5 s. Two connections stood still for over 40 s | The gateway just before `d4498e5c` | The same bytes to port 22 | A limit, now in the manual |
 
-Each was shown twice. These are smaller:
+Each was shown twice. These are smaller, and [the table](bugs/csv-as-a-spreadsheet-saves-it.md), [the ports](bugs/who-lists-ports-0-to-0.md) and [the time](0471-many-questions-in-one-reading.md) have since been mended:
 
 - Without `Event-Timestamp`, `keel who --tolerance 0` once proved an account 0.16 s into the next one's session, since `Acct-Delay-Time` is rounded down. The last second is no longer proved.
 - A layout's table is refused if it begins with a spreadsheet's `sep=;` or a comment.

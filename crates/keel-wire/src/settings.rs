@@ -84,7 +84,8 @@ pub struct Wire {
 pub struct Memif {
     /// Where it listens. A relative path starts from the configuration's folder.
     pub socket: PathBuf,
-    /// Whether it keeps each interface's last queue for ARP, BFD and heartbeats.
+    /// Whether it keeps each interface's last queue for ARP, BFD and heartbeats, which an overloaded worker then cannot lose.
+    /// It is off because memif has no way to say so. Turn it on if the server does that (journal/0047).
     #[serde(default)]
     pub steered: bool,
     /// Whether it drops every TCP segment whose checksum is wrong, so that the node need not read payloads.
@@ -339,6 +340,7 @@ pub struct Network {
     /// The tag of its frames, if they have one. VXLAN's have none.
     pub vlan: Option<u16>,
     /// Whether its routers may also send and take the packets of realms, in other VLANs or VNIs. Only the inside's can.
+    /// It is off so that a stray tag is dropped. Turn it on for subscribers in VRFs (journal/0148).
     #[serde(default)]
     pub realms: bool,
     /// This node's address on it.

@@ -78,11 +78,11 @@ fn follows(one: Ipv4Addr, next: Ipv4Addr) -> bool {
 }
 
 fn rows(sheet: &Spreadsheet) -> Result<Vec<Row>> {
-    let count_addresses = |records: &Vec<(usize, StringRecord)>| {
-        records.iter().flat_map(|(_, cells)| cells).filter(|it| address(it).is_ok()).count()
+    let fit = |records: &Vec<(usize, StringRecord)>| {
+        let addresses = records.iter().flat_map(|(_, cells)| cells).filter(|it| address(it).is_ok());
+        (records.iter().any(|(_, cells)| header(cells).is_some()), addresses.count())
     };
-    let records =
-        sheet.readings().map(|(_, records)| records).max_by_key(count_addresses).unwrap_or_default();
+    let records = sheet.readings().map(|(_, records)| records).max_by_key(fit).unwrap_or_default();
     let titles = records.iter().find_map(|(line, cells)| Some((*line, header(cells)?)));
     let (first, columns) = titles.unwrap_or((0, [0, 1, 2, 3]));
     let mut rows = Vec::new();
@@ -203,6 +203,7 @@ mod tests {
             (format!("{CLEAN}100.64.0.7,198.18.1.7,9"), "line 7: `` is no port"),
             (CLEAN.replace("external", "subscriber"), "its header must have"),
             (String::new(), "it has no subscriber"),
+            (CLEAN.lines().take(1).collect(), "it has no subscriber"),
             (format!("sep=,\n{CLEAN}100.64.0.7,198.18.1.7,9"), "line 8: `` is no port"),
             (format!("100.64.0.7,198.18.1.7,1,2\n{CLEAN}"), "line 1: it stands above the header"),
             (format!("case,{}", CLEAN.replace("100.64", "#7,100.640")), "line 2: `100.640.0.0` is no"),

@@ -463,7 +463,8 @@ pub struct Ipv6Settings {
     /// Whether ESP, AH and IKE pass both ways unless a rule drops them (RFC 6092, REC-21, REC-22 and REC-24).
     #[serde(default = "Ipv6Settings::default_pass_ipsec")]
     pub pass_ipsec: bool,
-    /// Whether everything does (RFC 6092, REC-49).
+    /// Whether everything does (RFC 6092, REC-49). It is off because anyone could then reach the subscribers' hosts. Turn it on where
+    /// their own routers filter (journal/0093).
     #[serde(default)]
     pub transparent: bool,
     /// `[ipv6.nat64]`

@@ -57,7 +57,9 @@ pub struct Node {
     #[serde(default = "last_run_file")]
     pub last_run_file: PathBuf,
     /// Whether the wall clock is right, even if the kernel does not call it synchronised, and the last note is on time.
-    /// All the time since that note then counts as downtime, and not only that since a reboot.
+    /// All the time since that note then counts as downtime, and not only that since a reboot, so service returns up to
+    /// `nat.port_rest_s` sooner after a blackout. It is off because a wrong clock would cut the ports' rest short. Turn it on where the
+    /// servers' clocks keep time without power (journal/bugs/wrong-clocks-shorten-a-rest-after-a-blackout.md).
     #[serde(default)]
     pub trust_wall_clock: bool,
 }
