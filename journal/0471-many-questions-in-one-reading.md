@@ -22,7 +22,7 @@ A thousand questions, to an archive of three nodes, 18 shards and 3.8 MB. The an
 | And the absence of accounts found once for each file and hour | 1.1 |
 
 On a running cluster of the same size, the old command took 11.5, 9.8 and 14.3 s, and the new one 0.47, 0.41 and 0.34 s, by turns and with the same answers.
-`scripts/time-who` now asks a thousand questions too, but has not been run since.
+On the files of `scripts/time-who`, a thousand questions took 4.7 s, where the old command took 12.2 s for the first forty. One question took 1.8 and 1.6 s, against 2.7 and 1.2 s.
 
 **The wrong guess** was that reading was all of it. A third went to asking 3,000 times for each holder whether a file of accounts exists.
 
