@@ -66,7 +66,7 @@ class Judge:
             if not is_well and not (is_in(self.troubled, one["start"]) and is_in(self.troubled, other["end"])):
                 self.troubled.append((one["start"] - 0.2, other["end"] + 0.2))
         self.troubled = merged(self.troubled + [(start - 0.2, end + 0.5) for start, end in record.stalls])
-        # Only an outage that the client saw keeps a flow open to the outside. Any fault may keep it for its subscriber.
+        # Only a known fault keeps a flow open to the outside. Any fault may keep it for its subscriber.
         self.outages, faults = outages(self.lives), sorted((start, end + ENDS_WITHIN_S) for start, end in self.troubled)
         began = {it["start"]: it["name"] for it in self.notes["fault"] if it["name"].endswith("router") or "] > [" in it["name"]}
         self.unrouted = merged([(max(at for at, name in began.items() if name == it["name"] and at < it["end"]),
@@ -77,7 +77,7 @@ class Judge:
             self.rivals[call.protocol, call.callee].append(call)
         self.by_ends = {(it.protocol, it.dialled, it.caller): it for it in record.calls}
         self.aimed = aimed = self.aimed_at_each()
-        self.open = {call: may_be_live(call, sent, timeout, self.outages.get(call.kind, [])) for call, sent in aimed.items()}
+        self.open = {call: may_be_live(call, sent, timeout, self.known_faults(call)) for call, sent in aimed.items()}
         self.kept = {call: may_be_live(call, sent, timeout, faults) for call, sent in aimed.items()}
         self.judge_notes()
         self.judge_lives()
@@ -89,6 +89,10 @@ class Judge:
         for call, packets in record.calls.items():
             for sent in packets:
                 self.judge_packet(call, sent)
+
+    def known_faults(self, call: Call) -> list[Span]:
+        """With `direct` steering, the client may see nothing of a partition that the nodes must take for an outage."""
+        return sorted(self.outages.get(call.kind, []) + [(it["start"], it["end"]) for it in self.record.blind_splits])
 
     def aimed_at_each(self) -> dict[Call, list[Sent]]:
         """A callee goes on sending to a port or a tunnel that another of its callers has been given since."""
@@ -150,7 +154,7 @@ class Judge:
 
     def blame(self, call: Call, time: float) -> str:
         """The check that an idle flow has broken."""
-        excuses = merged(self.outages.get(call.kind, []) + self.unrouted)
+        excuses = merged(self.known_faults(call) + self.unrouted)
         return "untouched" if is_in(may_be_live(call, self.aimed[call], self.scenario["timeout"], excuses), time) else "expiry"
 
     def may_have_had(self, call: Call, external: End) -> bool:

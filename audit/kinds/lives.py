@@ -35,6 +35,7 @@ def lives_of(record: Record, call: Call) -> list[Life]:
     """A flow whose ends keep sending is live whether or not their packets arrive."""
     timeout, lives = record.scenario["timeout"], []
     stops = [it for it in record.notes["stopped"] if call.kind in it["kinds"] and it["end"] - it["start"] > 1 + NOTICED_WITHIN_S]
+    stops = sorted(stops + record.blind_splits, key=lambda it: it["start"])
     for sent in (it for it in record.calls[call] if it.role != "stranger" and not it.flags & SYN):
         life = lives[-1] if lives and sent.time < lives[-1].until - 0.1 else None
         if life and (sent.role == "caller" or sent.to == life.seen_as):

@@ -2,6 +2,7 @@
 import collections
 import gc
 import json
+import re
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -22,6 +23,15 @@ def lines(file: Path) -> list:
     return [json.loads(line) for line in file.read_text().splitlines()]
 
 
+def blind_splits(notes: dict[str, list[dict]]) -> list[dict]:
+    """The partitions that neither heartbeats, etcd nor beacons crossed. By the second promise, each is a known fault of every flow."""
+    def lasting(name: str) -> list[dict]:
+        faults, mends = ([it for it in notes[what] if re.fullmatch(name, it["name"])] for what in ("fault", "mend"))
+        return [{"start": fault["end"], "end": mend["start"]} for fault, mend in zip(faults, mends, strict=True)]
+    blind = lasting("no beacons")
+    return [it for it in lasting(r"part \[.*\] ") if any(during["start"] < it["start"] < during["end"] for during in blind)]
+
+
 class Record:
     def __init__(self, folder: Path) -> None:
         gc.disable()  # It would walk millions of packets again and again.
@@ -29,6 +39,7 @@ class Record:
         for note in lines(folder / "journal"):
             self.notes[note["what"]].append(note)
         self.scenario = self.notes["run"][0]["scenario"]
+        self.blind_splits = blind_splits(self.notes)
         self.events = [it for it in lines(folder / "events") if "event" in it]
         self.logs = {file.name: file.read_text(errors="replace") for file in folder.glob("n?.log")}
         self.calls: dict[Call, list[Sent]] = {}
