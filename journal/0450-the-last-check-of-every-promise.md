@@ -11,9 +11,9 @@ Each was shown twice or more on the real programs, with a control.
 |---|---|---|---|---|
 | 1 | After an outage of a second or more, a late RADIUS Stop, or the next account's late Start, ended no flow, though the flows had been silent since 3 s before it: 8 of 8 stayed open. The outage itself makes the BNG's message late | `aeabb11f` | As late, with no outage: 0 of 8 | Fixed by `3f3f6004` |
 | 1a | If `timeouts.udp_s` was raised from 300 to 600, a late Stop ended all 8 flows of the *next* customer. This was run once, since the fix of the first had already met it | `aeabb11f` | The same timeout: none | Fixed by `3f3f6004` |
-| 2 | With BGP, after the routers' links had failed for 0.5 to 10 s, nothing passed for up to 27 s more, and `keel status` counted no stalled shard and gave no warning. The node kept a session that the router had closed. With a timeout of 6 s and a VRF's static routes, 148 flows were not heard from again | `aeabb11f`, with BIRD and FRR | Static routes: 0.1 s. A fault longer than the hold time: 1.1 s | Open |
-| 3 | For a quarter of a second after any `keel apply`, a blackholed address was given to new subscribers, whose flows were then ended: 10 to 21 of 1,500 | `aeabb11f` | No change, or a kill: none | Open |
-| 4 | A change that touches no timeout, and a node's restart, both between a customer's leaving and its late Stop, left that node's flows open: 5 and 6 of 16. A change of timeouts left all | The fix of the first | Either alone: none | Open |
+| 2 | With BGP, after the routers' links had failed for 0.5 to 10 s, nothing passed for up to 27 s more, and `keel status` counted no stalled shard and gave no warning. The node kept a session that the router had closed. With a timeout of 6 s and a VRF's static routes, 148 flows were not heard from again | `aeabb11f`, with BIRD and FRR | Static routes: 0.1 s. A fault longer than the hold time: 1.1 s | Fixed by `e78752dc`. Traffic returns in 0.4 to 2.6 s with BIRD, and 2 s with FRR, in which the status is still silent |
+| 3 | For a quarter of a second after any `keel apply`, a blackholed address was given to new subscribers, whose flows were then ended: 10 to 21 of 1,500 | `aeabb11f` | No change, or a kill: none | Fixed by `b2313660` |
+| 4 | A change that touches no timeout, and a node's restart, both between a customer's leaving and its late Stop, left that node's flows open: 5 and 6 of 16. A change of timeouts left all | The fix of the first | Either alone: none | [Open](bugs/a-late-stop-across-a-change-of-policy-ends-no-flow.md) |
 
 ## The record
 
@@ -44,6 +44,17 @@ The faults are kills, also of etcd's leader, SIGKILL, long and short pauses, iso
 
 A fault of several nodes counts once for each. The packets are the client's own, without the floods and Linux's.
 
+### On the way
+
+These were builds of the `quick` profile, from the branches of the fixes.
+
+| With the fix of | Lab | Packets | Flows | Faults | Breaches |
+|---|---|---|---|---|---|
+| Find 1 | AF_XDP | 218,000 | 4,857 | 26 | Find 4 |
+| Find 1 | memif on one CPU | 111,000 | 3,480 | 33 | None |
+| Finds 1 to 3 | BGP with BIRD | 172,000 | 2,850 | 17 | None |
+| Finds 1 to 3 | BGP with FRR, no VRFs | 164,000 | 2,793 | 16 | None |
+
 ## Takeover times
 
 These ran on ten CPUs that nothing else used, on `aeabb11f`. 50 flows of five kinds send each way every 30 ms, so a figure is up to 30 ms too long. It is the worst flow's, in each run of the fault.
@@ -69,14 +80,14 @@ The load was light, about 3,500 packets a second, and the tables small.
 [The check before](independent-check-of-lanes-and-features.md) lost five flows on starved CPUs with memif, which its client's first stall did not explain. Here the whole lab and the client shared one or two CPUs, with memif and that check's timeout of 8 s.
 The client, the cards, everything, or a random half of all processes were stopped for 0.1 to 12 s, among kills, pauses and cuts. The judge takes each lost flow's own packets, and asks about the very gap in which it was lost.
 
-In three runs with 99 faults, 313 of 12,396 flows were remapped or not heard from again. **For every one, the client had sent it nothing for a whole timeout**, so it had expired as promised. No flow with a long timeout was lost, and no connection of Linux's TCP, which ran in the third.
+In four runs with 132 faults, 335 of 15,876 flows were remapped or not heard from again. **For every one, the client had sent it nothing for a whole timeout**, so it had expired as promised. No flow with a long timeout was lost, and no connection of Linux's TCP, which ran in the last two.
 
 Two things make such losses look unexplained, and this judge was misled by both at first:
 
 - Three flows outlived the first long gap, since a fault had given them time, and expired in a later one. That is how the five were described.
 - An expired flow's port went, after its hold-down, to a lease or another flow of the same subscriber. The old server's retries then arrived, so the flow seemed alive, and was "remapped" later.
 
-So no real loss was found. That the five were of the first kind is likely, and cannot be proved, since their record is gone. The sightings in [0206](0206-the-suspected-losses.md) had TCP's own backoff, which was capped at a second here.
+So no real loss was found. That the five were of the first kind is likely, and cannot be proved, since their record is gone. The sightings in [0206](0206-the-suspected-losses.md) had TCP's own backoff, which only the fourth run left uncapped.
 
 ## Each promise
 
@@ -115,7 +126,7 @@ So no real loss was found. That the five were of the first kind is likely, and c
 - A dormant flow that wakes is logged again, as the manual says. The judge took that for a second opening.
 - Idle flows on a blackholed address were expected to stay listed.
 - Three leases could not be called, since their subscriber had a busy range of forwards, and so over half its ports' worth of inbound flows. That is the manual's limit, and a run by itself confirmed it.
-- One caller happened on the port that a rule rejects.
+- One caller happened on the port that a rule rejects, and one on port 53, where only the subscriber prolongs a flow.
 
 ## Changes to tests and judges
 
@@ -129,3 +140,6 @@ Each change since `aeabb11f` that took a line from a test or a judge was read.
 | `5a168a67` | `a_walk_that_another_report_has_overtaken_ends_nothing` gave way to a test of the new steps, and `together` lost its excuses for moved subscribers | `together` is stricter. A subscriber's messages now take turns, which a new test shows, so the old race is gone. On the real programs, 96 changes of customer, amid moves and kills and with some Stops racing their Starts, had no breach |
 | `3f3f6004` | Two excuses left the judge of `together` | Stricter |
 | `825ce77f`, `588b6643`, `ae569bc3` | Tests of surges also run with long rings, with the same limits | Yes |
+| `73cda656`, `7ac7e2ab` | Tests follow a changed interface, and the stand-in for `systemctl` skips an optional file as systemd does | Yes |
+| `e5268d0e` | The simulator's aged counts of packets begin short of 2³⁷, and no longer 2⁴⁷ | Yes, for a count that now has 38 bits. It is the product that is narrower |
+| `f5c75aff` | After a partition without beacons, `run-kinds` allows a remote endpoint one more timeout, and demands it | Looser one way and stricter the other, both just as the second promise says. It also covers a one-way partition without beacons, which `untouched` so no longer judges |
