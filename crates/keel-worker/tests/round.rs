@@ -74,6 +74,7 @@ struct Queues {
     waiting: Vec<(Time, &'static [u8])>,
     siblings: Vec<u8>,
     is_flooded_with_junk: bool,
+    junk_has_waited: Duration,
     clock: Rc<Cell<Time>>,
     /// When it showed progress, and when it flushed its messages.
     shown: Vec<Time>,
@@ -123,7 +124,8 @@ impl Io for Queues {
             };
         }
         let read = self.read((!inbox.is_empty()).then_some(datagram((self.now(), inbox))));
-        if self.is_flooded_with_junk { Read { rejected: 32, more: true, ..read } } else { read }
+        let arrived = Time::default() + self.now().since(Time::default() + self.junk_has_waited);
+        if self.is_flooded_with_junk { Read { rejected: 32, more: true, arrived, ..read } } else { read }
     }
 
     fn arrived_by(&self, datagrams: &[Datagram<'_>]) -> Vec<Time> {
@@ -225,6 +227,18 @@ fn a_worker_does_not_wait_for_more_input_while_junk_fills_its_reads() {
         run_round(&mut worker, &mut queues);
         assert_eq!(worker.gathering_time().is_zero(), is_flooded);
     }
+}
+
+/// Anyone can send it, and would so have every new flow refused.
+#[test]
+fn junk_that_queues_in_the_peers_socket_is_no_overload() {
+    let (mut worker, mut queues, _) = owner(2 * MS);
+    (queues.is_flooded_with_junk, queues.junk_has_waited) = (true, 50 * MS);
+    for _ in 0..1000 {
+        queues.clock.set(queues.now() + MS);
+        run_round(&mut worker, &mut queues);
+    }
+    assert_eq!(worker.overloaded_until(), Time::default());
 }
 
 /// The far end would take a silence of a hold for a queue, and drop the next hand-offs. With the default hold, one probe may be lost too.
