@@ -84,6 +84,8 @@ About 30,000 fresh seeds ran at `99f03f1a`, from 2701100000000, over all modes a
 
 Each fix has a test that failed without it. Lanes had shifted those seeds by then, so replaying them proves nothing.
 
+[The last of these checks](0440-the-last-untimed-checks.md) came after that.
+
 ## Earlier soaks
 
 `workloads/soak.toml` at `cbc75fb`, on 6 nodes at scale 0.01, in an 8-core virtual machine: four runs of 30 minutes with
