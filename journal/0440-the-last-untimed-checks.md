@@ -11,7 +11,7 @@ under three cores. **All fall far short of what was wanted.**
 | | `e8724a54` | 100 held, from 2701113000000. The CPUs were then needed for timed tests |
 | `keel-sim`'s own tests | With the fix of the notes | One failed, by [an older bug](bugs/an-overflow-is-held-against-a-path-later.md). With both fixes, all 108 of the library passed, and 16 of the 18 in `seeds` before the run was stopped. The 1,820 fixed seeds and `storm` were left to `make test` |
 | `make break-rules` | `aeabb11f`, and soon after | 219 of 291 were run. Seven had to be mended, as below, and then all 219 were caught |
-| `make model`, in the quick profile | With both fixes | **Not finished.** Four of the 13 whole searches of the engine ended, with no violation in 41 million states. The rest were stopped, or never began |
+| `make model`, in the quick profile | With both fixes | **Not finished.** Three of the 13 tests of whole searches passed, with no violation in 37 million states. The rest were stopped, or never began |
 | `make fuzz` | `c2cb30d2` | Nothing was found in 300 s for each of the 15 targets. They shared few CPUs, at `opt-level=1`, and ran from 4,700 inputs (`heartbeats`) to 505,000 |
 
 **Not run:** the 40 planted bugs that need a lab, 32 others that the simulator or its tests are to catch, `make storm` on fresh seeds, the eight searches that are cut short, and the four long searches of etcd's members.
