@@ -24,9 +24,20 @@ Every error is towards keeping a flow: the rounding, a gain of over 68 minutes, 
 
 ## After a change of timeouts
 
-The old timeout of a flow is not known. Each worker notes when it took a policy with other timeouts, or other members of a class while any has its own, and no flow counts as silent from before that.
-A node that starts takes the time of the policy's last change, of whatever kind. Taking that time always would need no state, but each edit through the API would then keep a late Stop from ending anything.
-That spares the present customer, but [can leave the last one's flows](bugs/a-late-stop-across-a-change-of-policy-ends-no-flow.md).
+A record does not say which timeout set its deadline.
+
+| Option | Verdict |
+|---|---|
+| No flow counts as silent from before the timeouts last changed | Built first. It spares the present customer, but [left the last one's flows](bugs/a-late-stop-across-a-change-of-policy-ends-no-flow.md) |
+| The policy has each former set of timeouts with its period and its classes' members | Exact, but the members can be most of a policy, and its steps are made before the operator consents, so their times are too early |
+| **The policy has only the former sets** | Chosen. Each set gives one time for the last packet, and the latest that is possible counts |
+
+A time is impossible if it is in the future, or if its set was out of force by then. For that each worker notes when it took other timeouts, and a node that starts takes the time of the policy's last change, which is no earlier. A minute is added for an earlier owner that took the policy later.
+
+So a former customer's flow still stays if its last packet, plus the difference between two timeouts, falls between the handover and the late message. A packet of the next customer could mostly have left the same record.
+The periods would tell a few more apart, chiefly after a timeout was lowered by some seconds.
+
+Only a policy with `subscribers.max_sessions` remembers, so format 15 and other clusters store nothing new. The first such policy notes its time, and no silence counts from before that.
 
 ## The excuses of the test of all settings
 

@@ -1,14 +1,10 @@
-# A late Stop that comes after a change of policy may end no flow
+# A late Stop that comes after a change of policy ends no flow
 
-**Found by** the independent check of the promises. It is open.
+**Found by** the independent check of the promises.
 
-**Cause.** A flow's last packet is worked out from its deadline and its timeout, so [no flow counts as silent from before the timeouts last changed](../0401-when-a-flow-was-last-used.md). A late message about an earlier time then ends nothing: 8 of 8 flows stayed.
-A node that starts does not know when that was, and takes the last `keel apply` of any kind. So an edit that touches no timeout does the same if a node restarts too: 5 and 6 of 16 stayed, and none with the edit or the restart alone.
+**Cause.** A flow's last packet is worked out from its deadline and its timeout, so no flow counted as silent from before the timeouts last changed. A late message about an earlier time then ended nothing: 8 of 8 flows stayed.
+A node that started took the last `keel apply` of any kind for that change. So an edit that touched no timeout did the same if a node restarted too: 5 and 6 of 16 stayed.
 
-The present customer loses nothing. The last one's flows stay until they expire, or until the next account's Start if it was the Stop that was late.
+**Fix.** A policy with `subscribers.max_sessions` remembers its former timeouts, and a flow's last packet is the latest that any of them allows. [The design](../0401-when-a-flow-was-last-used.md#after-a-change-of-timeouts) says what is still in doubt.
 
-**What to do.** `keel flows kill --subscriber ADDRESS`.
-
-**A fix** would have the policy carry when its timeouts last changed, and what they were. A deadline that no packet can have set since then was set by those. It has not been tried.
-
-**Test.** `open_bug_a_late_stop_across_a_change_of_timeouts` is expected to fail. None has the restart.
+**Tests.** `a_late_stop_tells_the_customers_apart_across_any_change_and_a_restart`, which replaces an expected failure, and in the lab `a_late_stop_tells_the_customers_apart_after_new_timeouts_and_restarts`.

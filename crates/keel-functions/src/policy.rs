@@ -8,6 +8,7 @@ use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
+use crate::plan::FormerTimeouts;
 use crate::settings::{Pin, Placement};
 use crate::{
     AddressRange, Bypass, ClassSettings, Filtering, FirewallSettings, Forward, Gateway, Ipv6Settings,
@@ -31,6 +32,8 @@ pub struct Policy {
     pub(crate) subscribers: Subscribers,
     pub(crate) flows: Flows,
     pub(crate) timeouts: Timeouts,
+    #[serde(default, skip_serializing_if = "FormerTimeouts::is_empty")]
+    pub(crate) former_timeouts: FormerTimeouts,
     pub(crate) nat: Nat,
     pub(crate) firewall: FirewallSettings,
     pub(crate) log: Log,
@@ -46,7 +49,7 @@ pub(crate) struct Subscribers {
     pub prefixes: Vec<Ipv4Net>,
     max: usize,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    max_sessions: Option<usize>,
+    pub max_sessions: Option<usize>,
     flow_limit: u32,
     closed_limit: Option<u32>,
     new_flows_per_s: u32,
@@ -169,6 +172,7 @@ impl Policy {
             },
             flows: Flows { max: flows.max, inbound_share: flows.inbound_share },
             timeouts: timeouts.clone(),
+            former_timeouts: FormerTimeouts::default(),
             nat: Nat {
                 block_limit: nat.block_limit,
                 resting_limit: nat.resting_limit,
@@ -236,8 +240,19 @@ impl Policy {
 
     /// `settings`, with this in place of its own policy.
     pub(crate) fn put_over(&self, mut settings: Settings) -> Settings {
-        let Self { version: _, rejudge: _, subscribers, flows, timeouts, nat, firewall, log, ipv6, pcp } =
-            self.clone();
+        let Self {
+            version: _,
+            rejudge: _,
+            subscribers,
+            flows,
+            timeouts,
+            former_timeouts: _,
+            nat,
+            firewall,
+            log,
+            ipv6,
+            pcp,
+        } = self.clone();
         let Subscribers {
             prefixes,
             max,

@@ -33,6 +33,7 @@ pub(crate) use self::filter::read;
 pub use self::node_plan::NodePlan;
 pub(crate) use self::node_plan::within;
 use crate::block_log::{Files, FlowStore, Salvage};
+use crate::process::calendar_ms;
 
 const POOL: &str = "nat.pool";
 const FIRST_WITH_LANES: Format = Format::of_runtime(16);
@@ -133,8 +134,9 @@ impl function::Plan for NodePlan {
 
     /// No step may be too long to be replaced. No added address is ever forgotten, so that could be for good.
     fn steps_to(&self, wanted: &dyn function::Plan) -> Result<Vec<Policy>> {
-        let mut steps: Vec<_> =
-            keel_functions::Policy::steps(&self.plan, within(wanted))?.iter().map(Policy::of).collect();
+        let mut steps = keel_functions::Policy::steps(&self.plan, within(wanted))?;
+        steps.iter_mut().for_each(|step| step.note_first_sessions(self.plan.policy(), calendar_ms()));
+        let mut steps = Vec::from_iter(steps.iter().map(Policy::of));
         steps.iter_mut().for_each(|step| step.cluster = self.policy.cluster);
         steps.last_mut().expect("there is always one").cluster = wanted.policy().cluster;
         // What compression saves on the addresses is not counted on.

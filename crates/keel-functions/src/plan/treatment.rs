@@ -26,17 +26,6 @@ impl Plan {
         &self.class_of(subscriber).timeouts
     }
 
-    /// Whether every flow has the timeouts that it had by an `earlier` plan, and by any in between.
-    pub(crate) fn keeps_timeouts_of(&self, earlier: &Self) -> bool {
-        let [old, new] = [earlier, self].map(|it| {
-            let classes = it.policy().subscribers.classes.iter().filter(|_| it.classes.timeouts_differ);
-            classes.map(|it| (it.realm, &it.prefixes, &it.except, &it.timeouts))
-        });
-        self.policy().version <= earlier.policy().version + 1
-            && self.policy().timeouts == earlier.policy().timeouts
-            && old.eq(new)
-    }
-
     /// The shard of the subscriber that has this address, if any has.
     pub fn shard_of_inside(&self, address: IpAddr) -> Option<ShardId> {
         match address {

@@ -101,7 +101,7 @@ pub struct ClassTimeouts {
 }
 
 impl ClassTimeouts {
-    fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         *self == Self::default()
     }
 

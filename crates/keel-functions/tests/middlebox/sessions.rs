@@ -245,21 +245,47 @@ fn a_longer_timeout_is_not_taken_for_silence() {
     assert_eq!(line.live(), [2]);
 }
 
-/// journal/bugs/a-late-stop-across-a-change-of-policy-ends-no-flow.md
 #[test]
-#[should_panic(expected = "the last customer's flow is left")]
-fn open_bug_a_late_stop_across_a_change_of_timeouts() {
-    let mut line = Line::new("subscribers.max_sessions = 10");
-    line.hear(1, Start);
+fn a_late_stop_tells_the_customers_apart_across_any_change_and_a_restart() {
+    let class = "subscribers.classes = [{ name = 'a', prefixes = ['100.64.0.0/24'], timeouts.udp_s = 900 }]";
+    let changes = ["timeouts.udp_s = 600", "timeouts.udp_s = 100", class, "subscribers.flow_limit = 77"];
+    for (first, second) in changes.into_iter().flat_map(|it| changes.map(|next| (it, next))) {
+        let mut line = Line::new("subscribers.max_sessions = 10");
+        line.hear(1, Start);
+        line.open(1);
+        line.wait(4);
+        let stop = line.bare(1, Stop);
+        for (port, change) in [(2, first), (3, second)] {
+            line.wait(4);
+            line.open(port);
+            line.rig.apply(&format!("subscribers.max_sessions = 10\n{change}"));
+        }
+        line.open(4);
+        line.wait(4);
+        // As a node that starts is told.
+        let now_ms = line.now_ms() as u64;
+        line.rig.pair.functions_mut().for_each(|it| it.set_timeouts_since(now_ms));
+        line.take(stop);
+        assert_eq!(line.live(), [2, 3, 4], "{first}, then {second}");
+    }
+}
+
+#[test]
+fn no_flow_counts_as_silent_from_before_the_policy_had_room_for_sessions() {
+    let mut line = Line::new("");
+    line.wait(10);
     line.open(1);
-    line.wait(4);
-    let stop = line.bare(1, Stop);
-    line.wait(4);
-    line.open(2);
-    line.rig.apply(ROOM);
-    line.take(stop);
-    assert!(line.live().contains(&2), "the next customer has lost its flow");
-    assert_eq!(line.live(), [2], "the last customer's flow is left");
+    let running = line.rig.apply("timeouts.udp_s = 7000");
+    let mut next = line.rig.apply(ROOM).policy().clone();
+    next.note_first_sessions(running.policy(), line.now_ms() as u64);
+    let plan = std::sync::Arc::new(running.with_policy(&next).unwrap());
+    line.rig.pair.functions_mut().for_each(|it| it.set_plan(plan.clone()));
+    line.wait(10);
+    let (before, after, flow) = (line.now_ms() - 15_000, line.now_ms() - 5000, line.rig.records()[0]);
+    line.rig.pair.transact(ShardId(0), |function, state| {
+        assert!(!function.end_former(state, SilentSince(before), &flow));
+        assert!(function.end_former(state, SilentSince(after), &flow));
+    });
 }
 
 #[test]

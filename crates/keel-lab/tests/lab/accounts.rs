@@ -235,6 +235,29 @@ fn sessions_outlast_the_moves_that_fixed_addresses_make_and_a_kill() -> Result<(
 }
 
 #[test]
+fn a_late_stop_tells_the_customers_apart_after_new_timeouts_and_restarts() -> Result<()> {
+    let lab = lab(spec(3, &[])?)?;
+    let address = "Framed-IP-Address=100.64.0.1";
+    let open = |port| UdpFlow::open(&lab, subscriber(1, port), server(1, port));
+    report(&lab, 0, "Start", "alice", address)?;
+    let of_alice = open(5000)?;
+    wait::sleep(2 * SESSION)?;
+    let left_at = Timestamp::now().as_second();
+    wait::sleep(SESSION)?;
+    let of_next = open(5001)?;
+    apply(&lab, &["timeouts.udp_s=3000"], "--yes")?;
+    lab.refresh_files()?;
+    for node in 0..3 {
+        lab.kill_and_wait(node)?;
+        lab.cluster().restart(node)?;
+        lab.expect_no_warning()?;
+    }
+    report(&lab, 0, "Stop", "alice", &format!("{address},Event-Timestamp={left_at}"))?;
+    expect_blocked(&of_alice.server, of_alice.external, &of_alice.client)?;
+    of_next.expect_alive()
+}
+
+#[test]
 fn a_new_customer_inherits_nothing_on_each_other_wire_through_a_kill() -> Result<()> {
     for wire in [Wire::Xdp, Wire::Memif, Wire::Dpdk] {
         let (lab, address) = (lab(Spec { wire, ..spec(3, &[])? })?, "Framed-IP-Address=100.64.0.1");

@@ -203,7 +203,11 @@ fn a_policy_that_is_applied_makes_the_plan_that_a_file_would() {
         let changes = merged(policy(), toml! { firewall.enabled = firewall });
         let (running, wanted) = (plan_of(lasting()), plan_of(merged(lasting(), changes)));
         let stored = serde_json::to_string(&Policy::steps(&running, &wanted).unwrap().pop()).unwrap();
-        let mut policy: Policy = serde_json::from_str(&stored).unwrap();
+        let mut stored: serde_json::Value = stored.parse().unwrap();
+        // A file has no past.
+        let former = stored.as_object_mut().unwrap().remove("former_timeouts").unwrap();
+        assert_eq!(former["values"], serde_json::json!([running.settings().timeouts]));
+        let mut policy: Policy = serde_json::from_value(stored).unwrap();
         policy.version = 0;
         assert_eq!(format!("{:#?}", running.with_policy(&policy).unwrap()), format!("{wanted:#?}"));
     }
