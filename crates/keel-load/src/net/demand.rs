@@ -45,6 +45,8 @@ const TRUSTED: f64 = 0.51;
 const TRUSTED_IN_WARM_UP: f64 = 0.9;
 /// A lane must be able to send all its trains within this many seconds, which is well inside the usual `p99_ms`.
 const ROUND: f64 = 400e-6;
+/// From this many bytes a second, a worker's ring fills while a lane that should read it is making traffic.
+const READ_APART: f64 = 3e9 / 8.0;
 
 /// What a scenario asks of one of the generator's machines.
 pub struct Demand {
@@ -53,6 +55,8 @@ pub struct Demand {
     warm_up: f64,
     /// For each size of frame that goes in trains, how often a flow sends some at once, in a second at the busiest.
     bursts_per_s: Vec<f64>,
+    /// In a second at the busiest.
+    bytes_per_s: f64,
     nodes: usize,
 }
 
@@ -105,6 +109,7 @@ impl Demand {
             busiest: (load * classes + hostile_cost(scenario)) / parts,
             warm_up: (classes + filling_per_s * (FLOW + 2.0 * PACKET)) / parts,
             bursts_per_s: sizes.values().map(|(_, bursts)| load * bursts / parts).collect(),
+            bytes_per_s: load * bytes / parts,
             nodes: scenario.parameters.nodes,
         }
     }
@@ -118,6 +123,11 @@ impl Demand {
     /// Whether lanes would be idle so much of the time that they are better left to the scheduler.
     pub fn is_light(&self) -> bool {
         self.busiest < TRUSTED / 8.0
+    }
+
+    /// On rings, how many more threads should do nothing but read what these `workers` send.
+    pub fn readers(&self, workers: usize) -> usize {
+        if self.bytes_per_s > READ_APART * workers as f64 { workers } else { 0 }
     }
 
     /// The fewest lanes that will do, given [`Setup::spread`](super::Setup::spread).

@@ -1,6 +1,6 @@
 //! The number of lanes follows from all that a workload makes the generator do.
 
-use keel_load::net::Demand;
+use keel_load::net::{Demand, Transport};
 use keel_load::{Parameters, Scenario, Workload};
 
 use crate::rig::workload_text;
@@ -42,4 +42,16 @@ fn whatever_costs_more_than_small_packets_of_old_flows_gets_more_lanes() {
     ] {
         assert!(lanes_for(&workload_text(&costly), 1.0, true) > fewest, "{costly}");
     }
+}
+
+#[test]
+fn real_frames_get_a_reader_for_each_worker_and_small_ones_none() {
+    let readers = |workload: &str, pace, workers| {
+        let parameters = Parameters { nodes: 4, seed: 1, scale: 1.0, pace, warmup_s: None, seconds: None };
+        let scenario = Scenario::new(Workload::parse(workload).unwrap(), parameters).unwrap();
+        Demand::on(Transport::Rings, &scenario, 1).readers(workers)
+    };
+    let broadband = include_str!("../../../../workloads/broadband.toml");
+    assert_eq!([0.1, 1.0].map(|pace| readers(broadband, pace, 8)), [0, 8]);
+    assert_eq!(readers(include_str!("../../../../workloads/harborline.toml"), 2.0, 4), 0);
 }

@@ -94,9 +94,9 @@ pub struct Options {
     /// The generator's threads [default: as many as the workload calls for and the machine has room for]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     pub threads: Option<u8>,
-    /// On rings, add this many threads that only read what the nodes send. For over 10 Gbit/s from a worker
-    #[arg(long, default_value_t = 0, value_name = "N")]
-    pub readers: u8,
+    /// On rings, add this many threads that only read what the nodes send [default: one for each worker that sends over 3 Gbit/s, if there is room]
+    #[arg(long, value_name = "N")]
+    pub readers: Option<u8>,
     /// On rings, the threads that copy frames from node to node [default: one for every two workers]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     pub switch_threads: Option<u8>,
@@ -122,7 +122,7 @@ impl Options {
             self.wire.has_rings() || Duration::from(self.delay).is_zero(),
             "--delay-us is for nodes on rings; add --wire memif"
         );
-        ensure!(self.wire.has_rings() || self.readers == 0, "--readers is for rings; add --wire memif");
+        ensure!(self.wire.has_rings() || self.readers.is_none(), "--readers is for rings; add --wire memif");
         ensure!(
             self.card != Some(CardKind::Lanes) || self.wire.has_rings() && self.subject != SubjectKind::Other,
             "--card lanes is for Keel on rings, since elsewhere the lab has no card for it to set; add --wire memif"
