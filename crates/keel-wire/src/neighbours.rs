@@ -570,7 +570,7 @@ impl Neighbours {
                 neighbour.refresh_address(&mut *self.sockets.queues);
             }
             if let Some((bgp, mac)) = neighbour.bgp.as_mut().zip(neighbour.hop.mac) {
-                for packet in bgp.run(now, up) {
+                for packet in bgp.run(now, permit == Permit::Up && !is_avoided, up) {
                     neighbour.send(&mut *self.sockets.queues, mac, neighbour.ends.ether_type(), 0, &packet);
                 }
             }

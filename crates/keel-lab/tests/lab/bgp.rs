@@ -104,6 +104,24 @@ fn routes_soon_return_to_a_router_that_stalled() -> Result<()> {
     expect_promises_kept(&lab, traffic)
 }
 
+/// The nodes connect again at once, and FRR may then leave the new session without BFD.
+#[test]
+fn routes_return_to_frr_after_its_bfd_has_stalled() -> Result<()> {
+    let lab = TestLab::of(&Spec { bgp: Some(Routing::Frr), ..spec(3, &[])? })?;
+    let bfd = [lab.cluster().site().daemon("orouter-bfdd")];
+    for gap_ms in [10, 10, 30] {
+        for _ in 0..4 {
+            Daemon::signal_all(&bfd, Signal::SIGSTOP)?;
+            wait::sleep(Duration::from_millis(70))?;
+            Daemon::signal_all(&bfd, Signal::SIGCONT)?;
+            wait::sleep(Duration::from_millis(gap_ms))?;
+        }
+        wait::sleep(QUIET)?;
+        expect_routes(&lab, &[POOL.to_owned()], &ALL)?;
+    }
+    Ok(())
+}
+
 /// Each router ends its sessions, and no node hears of that.
 #[test]
 fn routes_soon_return_after_the_links_have_failed() -> Result<()> {

@@ -27,6 +27,8 @@ const SHORTEST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// For the router to take a connection, or to show that it still has one.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// For the router to bring BFD up beside a session. FRR takes up to two seconds, and may never do so if the session began just after another.
+const BFD_TIMEOUT: Duration = Duration::from_secs(4);
 
 enum State {
     /// Until then.
@@ -46,6 +48,8 @@ pub(crate) struct Speaker {
     had_bfd: bool,
     /// When BFD last went up or down, if the router has sent no segment since.
     doubted_at: Option<Time>,
+    /// Since when a session has been without the BFD that the node offers.
+    lacks_bfd_since: Option<Time>,
     /// Why the last connection ended, until another is established.
     trouble: Option<String>,
 }
@@ -60,6 +64,7 @@ impl Speaker {
             routes: BTreeSet::new(),
             had_bfd: false,
             doubted_at: None,
+            lacks_bfd_since: None,
             trouble: None,
         }
     }
@@ -83,8 +88,10 @@ impl Speaker {
     }
 
     /// Returns the IP packets for the router. Call it after any input, and at least at each heartbeat.
-    pub fn run(&mut self, now: Time, has_bfd: bool) -> Vec<Vec<u8>> {
-        if let Err(trouble) = self.advance(now, has_bfd) {
+    pub fn run(&mut self, now: Time, offers_bfd: bool, has_bfd: bool) -> Vec<Vec<u8>> {
+        if let Err(trouble) =
+            self.advance(now, has_bfd).and_then(|()| self.await_bfd(now, offers_bfd && !has_bfd))
+        {
             self.connection.close(now);
             self.state = State::Idle(now + self.wait);
             self.wait = LONGEST_WAIT.min(2 * self.wait);
@@ -135,6 +142,17 @@ impl Speaker {
             self.wait = SHORTEST_WAIT;
         }
         outcome.and(is_open.then_some(()).ok_or_else(|| "it has closed the connection".into()))
+    }
+
+    /// A router starts its BFD with a session, so only a new one can mend that.
+    fn await_bfd(&mut self, now: Time, is_lacking: bool) -> Result<(), String> {
+        self.lacks_bfd_since =
+            (is_lacking && self.is_established()).then(|| self.lacks_bfd_since.unwrap_or(now));
+        if self.lacks_bfd_since.take_if(|&mut since| now.since(since) > BFD_TIMEOUT).is_some() {
+            self.wait = LONGEST_WAIT;
+            return Err("it has a session but no BFD with this node".into());
+        }
+        Ok(())
     }
 
     pub fn is_established(&self) -> bool {

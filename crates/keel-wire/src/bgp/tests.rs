@@ -143,7 +143,7 @@ fn no_damage_to_a_stream_panics() {
 #[test]
 fn a_silent_router_is_called_again_and_again_with_a_ttl_of_255() {
     let mut speaker = Speaker::new(PEERING);
-    let packets = Vec::from_iter((0..60).flat_map(|second| speaker.run(at(second), false)));
+    let packets = Vec::from_iter((0..60).flat_map(|second| speaker.run(at(second), true, false)));
     assert!(packets.len() >= 30 && packets.iter().all(|it| it[8] == 255 && it[22..24] == [0, 179]));
     assert_eq!(speaker.trouble(), Some("it does not answer with a TTL of 255"));
     let mut reply = packets[0].clone();
