@@ -55,13 +55,25 @@ The same judge took any gap of 0.6 s in a busy flow for an outage, even if its o
 | `power-loss-and-one-server-stays-off` | The same, if the server had a member of etcd. If it had none, the case needs fencing, and with that nobody stayed dark | `two_of_three_servers_go_on_after_a_blackout` |
 | `reboot-while-an-etcd-host-is-away` | A known issue. `keel status` names the command | `a_member_that_restarts_just_after_anothers_death` |
 | `two-nodes-die-together` | It needs fencing, and passed with it | `shards_open_by_themselves_once_their_holders_are_off` |
-| `hot-node-is-not-relieved` | **Nothing was shown, twice.** Its control lost 35% of 297,000 packets/s, and on ten CPUs without other labs 55% of 731,000. It raises the load until the hot node loses 15%, so if shards now move meanwhile, it finds the machine's limit instead. That is a guess | `hot_workers::`. The audit's `heat` saw 22 moves |
+| `hot-node-is-not-relieved` | **It reached no verdict in three runs**, since its control lost 35%, 55% and 52%. [More](#the-hot-node) | `hot_workers::`. The audit's `heat` saw 22 moves |
 | `cluster-failover-notes-pile-up` | It had not written its 400,000 keys in 15 minutes. [The bug is open](bugs/cluster-failover-notes-pile-up.md) for keys that no release writes | `etcd-pile-of-stray-keys` |
 | `cluster-many-shards-slow-takeover` | Its lab of 4,096 shards on four nodes does not start. Such a cluster has long been refused | `a_new_cluster_does_not_start_with_too_many_shards` |
 | `security-discriminator-given-away` | It stops at any warning. A copy that prints them instead got a true one of its own flood of ARP, and stole none of 100 packets | `a_discriminator_that_went_to_an_impostor` |
 | `daemon-flood-by-way-of-a-sibling` | On crowded CPUs its control lost 12%. On ten of their own it passed, with 0.4% | |
 | `daemon-parking-reorders-with-io-thread` | On crowded CPUs its control had two false failovers, and 1 of 23,208 pairs out of order. On ten of their own it passed, with none of 46,472 | |
 | The four patches | Their five tests are in the project under the same names, and were not run here | |
+
+## The hot node
+
+The case raises the load until one node loses 15%, and then needs four nodes to carry as much. But shards now move while it does so. A copy that prints each step, at `e8724a54` on ten CPUs without other labs:
+
+| Sent, packets/s | Delivered | Shards moved so far |
+|---|---|---|
+| 300,000 | 271,000 | 5 |
+| 360,000 to 519,000 | Over 99.5% | 5 |
+| 560,000, of 622,000 wanted | 309,000 | 7 |
+
+So the hot node is relieved, and the case finds the limit of the whole lab. **Past that limit, what is delivered falls by 40%**, and nearly all the rest is `drop_over_share`. Eight subscribers sent all of it. Whether the shares or the saturated CPUs cause that fall was not traced.
 
 ## The stalls
 
@@ -70,3 +82,11 @@ At their own load they offer 2.5 and 3.75 million packets a second over VXLAN, w
 - On four nodes, one fault of each run lost packets for 559 to 644 ms. It kills a member of etcd while another is stalled or cut off for half a second more, and that is probably what the map waits for.
 - On six nodes, `mute`, `deaf` and `cut` lost 18 to 40% of their packets, with outages of up to a minute. The generator fell behind on a fifth to a third of its schedule, in two labs at once and in the third before any fault. What starved it was not found.
   With the same seeds they then ran side by side, and the longest loss was 61 ms.
+
+## Again, after the fixes
+
+| Commit | Checks | Result |
+|---|---|---|
+| `e8724a54` | `audit/run memif dpdk bird outlast`, `run-kinds rings`, `accounts.py`, and 12 of the cases, about expiry, `keel who`, `keel apply` and collectors | All passed |
+
+None of these checks was run on a later commit.
