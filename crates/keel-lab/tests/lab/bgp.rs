@@ -107,7 +107,7 @@ fn routes_soon_return_to_a_router_that_stalled() -> Result<()> {
 /// The nodes connect again at once, and FRR may then leave the new session without BFD.
 #[test]
 fn routes_return_to_frr_after_its_bfd_has_stalled() -> Result<()> {
-    let lab = TestLab::of(&Spec { bgp: Some(Routing::Frr), ..spec(3, &[])? })?;
+    let lab = TestLab::of(&Spec { bgp: Some(Routing::Frr), ipv6: true, ..spec(3, &[])? })?;
     let bfd = [lab.cluster().site().daemon("orouter-bfdd")];
     for gap_ms in [10, 10, 30] {
         for _ in 0..4 {
