@@ -13,7 +13,7 @@ Each was shown twice or more on the real programs, with a control.
 | 1a | If `timeouts.udp_s` was raised from 300 to 600, a late Stop ended all 8 flows of the *next* customer. This was run once, since the fix of the first had already met it | `aeabb11f` | The same timeout: none | Fixed by `3f3f6004` |
 | 2 | With BGP, after the routers' links had failed for 0.5 to 10 s, nothing passed for up to 27 s more, and `keel status` counted no stalled shard and gave no warning. The node kept a session that the router had closed. With a timeout of 6 s and a VRF's static routes, 148 flows were not heard from again | `aeabb11f`, with BIRD and FRR | Static routes: 0.1 s. A fault longer than the hold time: 1.1 s | Fixed by `e78752dc`. Traffic returns in 0.4 to 2.6 s with BIRD, and 2 s with FRR, in which the status is still silent |
 | 3 | For a quarter of a second after any `keel apply`, a blackholed address was given to new subscribers, whose flows were then ended: 10 to 21 of 1,500 | `aeabb11f` | No change, or a kill: none | Fixed by `b2313660` |
-| 4 | A change that touches no timeout, and a node's restart, both between a customer's leaving and its late Stop, left that node's flows open: 5 and 6 of 16. A change of timeouts left all | The fix of the first | Either alone: none | [Open](bugs/a-late-stop-across-a-change-of-policy-ends-no-flow.md) |
+| 4 | A change that touches no timeout, and a node's restart, both between a customer's leaving and its late Stop, left that node's flows open: 5 and 6 of 16. A change of timeouts left all | The fix of the first | Either alone: none | Fixed by `2d37ed7d` |
 
 ## The record
 
@@ -55,6 +55,11 @@ These were builds of the `quick` profile, from the branches of the fixes.
 | Finds 1 to 3 | BGP with BIRD | 172,000 | 2,850 | 17 | None |
 | Finds 1 to 3 | BGP with FRR, no VRFs | 164,000 | 2,793 | 16 | None |
 
+### On `e8724a54`
+
+The same nine labs, with the starved one once, and three timed ones: 2,212,000 packets, 38,647 flows and 218 faults. The upgrade now also had all routers fail while the releases were mixed, and no count of packets might be ahead either.
+The one breach was a flow that find 4 left open.
+
 ## Takeover times
 
 These ran on ten CPUs that nothing else used, on `aeabb11f`. 50 flows of five kinds send each way every 30 ms, so a figure is up to 30 ms too long. It is the worst flow's, in each run of the fault.
@@ -73,6 +78,20 @@ These ran on ten CPUs that nothing else used, on `aeabb11f`. 50 flows of five ki
 | A zone dies | | | 64, 66, 66 |
 | A zone is cut off | | | 163, 164, 174 |
 
+On `e8724a54` each fault ran once more, while the machine's other CPUs were busy:
+
+| Fault | VXLAN, 4 nodes | memif, 4 nodes | VXLAN, three copies on 5 nodes |
+|---|---|---|---|
+| Kill | 107 ms | 70 | 75 |
+| Kill of etcd's leader | 133 | 99 | 138 |
+| SIGKILL | 74 | 73 | 172 |
+| Pause | 72 | 69 | 40 |
+| Isolation | 69 | 74 | 106 |
+| Cut from the peers | 74 | 67 | 57 |
+| Lost routers | 136 | 35 | 102 |
+| Frozen worker | 235 | 228 | 231 |
+| Small MTU | 218 | 139 | 189 |
+
 The load was light, about 3,500 packets a second, and the tables small.
 
 ## The flows that starved runs lost
@@ -80,14 +99,14 @@ The load was light, about 3,500 packets a second, and the tables small.
 [The check before](independent-check-of-lanes-and-features.md) lost five flows on starved CPUs with memif, which its client's first stall did not explain. Here the whole lab and the client shared one or two CPUs, with memif and that check's timeout of 8 s.
 The client, the cards, everything, or a random half of all processes were stopped for 0.1 to 12 s, among kills, pauses and cuts. The judge takes each lost flow's own packets, and asks about the very gap in which it was lost.
 
-In four runs with 132 faults, 335 of 15,876 flows were remapped or not heard from again. **For every one, the client had sent it nothing for a whole timeout**, so it had expired as promised. No flow with a long timeout was lost, and no connection of Linux's TCP, which ran in the last two.
+In five runs with 165 faults, 453 of 21,781 flows were remapped or not heard from again. **For every one, the client had sent it nothing for a whole timeout**, so it had expired as promised. No flow with a long timeout was lost, and no connection of Linux's TCP, which ran in the last three.
 
 Two things make such losses look unexplained, and this judge was misled by both at first:
 
 - Three flows outlived the first long gap, since a fault had given them time, and expired in a later one. That is how the five were described.
 - An expired flow's port went, after its hold-down, to a lease or another flow of the same subscriber. The old server's retries then arrived, so the flow seemed alive, and was "remapped" later.
 
-So no real loss was found. That the five were of the first kind is likely, and cannot be proved, since their record is gone. The sightings in [0206](0206-the-suspected-losses.md) had TCP's own backoff, which only the fourth run left uncapped.
+So no real loss was found. That the five were of the first kind is likely, and cannot be proved, since their record is gone. The sightings in [0206](0206-the-suspected-losses.md) had TCP's own backoff, which only the last two runs left uncapped.
 
 ## Each promise
 
@@ -143,3 +162,4 @@ Each change since `aeabb11f` that took a line from a test or a judge was read.
 | `73cda656`, `7ac7e2ab` | Tests follow a changed interface, and the stand-in for `systemctl` skips an optional file as systemd does | Yes |
 | `e5268d0e` | The simulator's aged counts of packets begin short of 2³⁷, and no longer 2⁴⁷ | Yes, for a count that now has 38 bits. It is the product that is narrower |
 | `f5c75aff` | After a partition without beacons, `run-kinds` allows a remote endpoint one more timeout, and demands it | Looser one way and stricter the other, both just as the second promise says. It also covers a one-way partition without beacons, which `untouched` so no longer judges |
+| `2d37ed7d` | The expected failure for find 4 became a test of 16 pairs of changes, each with a restart. A test of stored policies sets `former_timeouts` aside, and checks it by itself | Stricter |
