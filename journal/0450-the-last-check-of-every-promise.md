@@ -1,6 +1,6 @@
 # The last check of every promise
 
-An independent check, written from the manual and the brief. It used the labs and the packet builders of `audit/`, with a client and a judge of its own. The rows are those of [the list](../audit/promises.md), which this check brought up to date.
+An independent check, written from the manual and the brief. It used the labs and the packet builders of `audit/`, with a client and a judge of its own. Those are not in the repository. The rows are those of [the list](../audit/promises.md), which this check brought up to date.
 That list names tests by their titles and scenarios: they were not each read or run. [The list of 0.2.0](audit-promises-of-0.2.0.md) is the one that earlier audits cite.
 
 ## What was found
@@ -60,6 +60,22 @@ These were builds of the `quick` profile, from the branches of the fixes.
 The same nine labs, with the starved one once, and three timed ones: 2,212,000 packets, 38,647 flows and 218 faults. The upgrade now also had all routers fail while the releases were mixed, and no count of packets might be ahead either.
 The one breach was a flow that find 4 left open.
 
+### On `c7b95c09`, after the last fix
+
+**No breach.** The scripts of all the finds were run again too, and none shows. No takeover was timed on this commit.
+
+| Lab | Packets | Flows | Faults |
+|---|---|---|---|
+| VXLAN with BGP | 221,000 | 4,509 | 26 |
+| Three zones | 150,000 | 3,660 | 22 |
+| Three copies | 105,000 | 2,887 | 18 |
+| Floods | 161,000 | 4,389 | 6 |
+| AF_XDP | 231,000 | 5,029 | 26 |
+| memif | 212,000 | 4,553 | 26 |
+| DPDK | 161,000 | 4,367 | 17 |
+| The rolling upgrade | 153,000 | 3,446 | 17 |
+| memif on starved CPUs | 292,000 | 6,620 | 33 |
+
 ## Takeover times
 
 These ran on ten CPUs that nothing else used, on `aeabb11f`. 50 flows of five kinds send each way every 30 ms, so a figure is up to 30 ms too long. It is the worst flow's, in each run of the fault.
@@ -99,16 +115,18 @@ The load was light, about 3,500 packets a second, and the tables small.
 [The check before](independent-check-of-lanes-and-features.md) lost five flows on starved CPUs with memif, which its client's first stall did not explain. Here the whole lab and the client shared one or two CPUs, with memif and that check's timeout of 8 s.
 The client, the cards, everything, or a random half of all processes were stopped for 0.1 to 12 s, among kills, pauses and cuts. The judge takes each lost flow's own packets, and asks about the very gap in which it was lost.
 
-In five runs with 165 faults, 453 of 21,781 flows were remapped or not heard from again. **For every one, the client had sent it nothing for a whole timeout**, so it had expired as promised. No flow with a long timeout was lost, and no connection of Linux's TCP, which ran in the last three.
+In six runs with 198 faults, 579 of 28,401 flows were remapped or not heard from again. **For every one, the client had sent it nothing for a whole timeout**, so it had expired as promised. No flow with a long timeout was lost, and no connection of Linux's TCP, which ran in the last four.
 
 Two things make such losses look unexplained, and this judge was misled by both at first:
 
 - Three flows outlived the first long gap, since a fault had given them time, and expired in a later one. That is how the five were described.
 - An expired flow's port went, after its hold-down, to a lease or another flow of the same subscriber. The old server's retries then arrived, so the flow seemed alive, and was "remapped" later.
 
-So no real loss was found. That the five were of the first kind is likely, and cannot be proved, since their record is gone. The sightings in [0206](0206-the-suspected-losses.md) had TCP's own backoff, which only the last two runs left uncapped.
+So no real loss was found. That the five were of the first kind is likely, and cannot be proved, since their record is gone. The sightings in [0206](0206-the-suspected-losses.md) had TCP's own backoff, which only the last three runs left uncapped.
 
 ## Each promise
+
+The results are those of all the records. On `c7b95c09` every row of the long records held; the times, V8, the epoch of D9 and the status in W14 were checked only on earlier commits.
 
 | Rows | How they were judged | Result |
 |---|---|---|
