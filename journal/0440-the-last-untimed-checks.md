@@ -40,3 +40,6 @@ Now each function that some bug changes has all its bodies, and a variable choos
 
 Its events lay in a B-tree, which was a tenth of its time, and the C library's allocator was a sixth. With a vector and mimalloc, 32 seeds took 21.6 s for 24.2 s, and 14.9 s for 19.6 s with `--nat64`.
 That is one run each, on busy CPUs, and the fix of the notes had shifted the seeds in between. The two changes were not timed apart. No function now takes over 5%.
+
+## After the last fixes
+On `c7b95c09`, 8,300 more fresh seeds held, from 2701140100000 and over all 12 modes. `make test-install` passed on `f9b27ad4`.
