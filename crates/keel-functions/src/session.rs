@@ -1,5 +1,5 @@
 //! Whose session an inside address is in, as RADIUS has reported it. That decides which flows a report ends, so it is a replicated
-//! record. It [stays in one shard](Plan::shard_of_session), which need not be the one that has the flows. From format 16 on.
+//! record. It [stays in one shard](Plan::shard_of_session), which need not be the one that has the flows.
 //!
 //! Sessions at one address never overlap, but their reports can be lost, repeated or late. The record has the latest session, and the
 //! ids of some that are over. A report about one of those ends nothing. One about an unknown session is placed by its times.

@@ -178,8 +178,6 @@ impl Guess {
             policy: 0,
             table_size: situation.table_size,
             rests_until: Time::default(),
-            enlists_any: true,
-            stores_rest: true,
         };
         let enlisted = reconciler.enlistments(true).pop().map(|(.., member)| member);
         (reconciler.steps().pop().map(|(_, step)| step), reconciler.is_stranded(SHARD, &entry), enlisted)

@@ -176,21 +176,19 @@ pub(crate) fn keep_noting(
     seen.raise(stored);
     let watched = seen.clone();
     spawn("last-run", move || {
-        let (path, mut has_complained, mut locked) = (&node.last_run_file, false, None);
+        let (path, mut has_complained) = (&node.last_run_file, false);
         let earlier = stamped_format(path).unwrap_or(Format::FIRST);
         loop {
             let format = Some(earlier.join(formats.get().newest));
-            match write(path, &Note { run, at: Reading::now(&node), etcd_id, revision, format }) {
-                Ok(file) => drop(locked.replace(file)),
-                Err(error) => {
-                    // It would say that the node has stopped.
-                    _ = fs::remove_file(path);
-                    if !std::mem::replace(&mut has_complained, true) {
-                        warn!(
-                            "cannot write `node.last_run_file` ({}): {error}; after a blackout, ports will rest in full",
-                            path.display()
-                        );
-                    }
+            if let Err(error) = write(path, &Note { run, at: Reading::now(&node), etcd_id, revision, format })
+            {
+                // It would say that the node has stopped.
+                _ = fs::remove_file(path);
+                if !std::mem::replace(&mut has_complained, true) {
+                    warn!(
+                        "cannot write `node.last_run_file` ({}): {error}; after a blackout, ports will rest in full",
+                        path.display()
+                    );
                 }
             }
             Seen { etcd_id, revision } = watched.after(Seen { etcd_id, revision });
@@ -199,13 +197,11 @@ pub(crate) fn keep_noting(
     Ok(seen)
 }
 
-/// In place, since a rename may reach the disk many seconds after the file. Returns it, locked: a guard of format 15
-/// takes the run for over if it is not.
-fn write(path: &Path, note: &Note) -> io::Result<File> {
+/// In place, since a rename may reach the disk many seconds after the file.
+fn write(path: &Path, note: &Note) -> io::Result<()> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
-    file.lock_shared()?;
     file.write_all_at(format!("{:1$}\n", serde_json::to_string(note)?, LENGTH - 1).as_bytes(), 0)?;
-    file.sync_data().map(|()| file)
+    file.sync_data()
 }
 
 #[cfg(test)]
@@ -260,12 +256,11 @@ mod tests {
     }
 
     #[test]
-    fn a_run_holds_its_note_and_others_can_read_it() {
+    fn others_can_read_a_runs_note() {
         let path = std::env::temp_dir().join(format!("keel-last-run-{}", std::process::id()));
         let note =
             Note { run: member(0), at: reading(1000, None, "a", 9), etcd_id: 1, revision: 7, format: None };
-        let _held = write(&path, &note).unwrap();
-        assert!(File::open(&path).unwrap().try_lock().is_err());
+        write(&path, &note).unwrap();
         assert_eq!(seen(&path), Some(Seen { etcd_id: 1, revision: 7 }));
         fs::remove_file(path).unwrap();
     }

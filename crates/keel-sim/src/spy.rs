@@ -34,8 +34,6 @@ pub enum Deed {
     },
     /// An owner may have put a flow to sleep, or given it the time of a fault.
     Marked { before: Flow, after: Flow },
-    /// A packet left a shard's table with no vacancy.
-    Filled(ShardId),
     /// With mixed traffic there are only these three: a worker looked at a packet that came from this side,
     Steered(Side, Vec<u8>),
     /// an owner kept a fragment to wait for the others,
@@ -84,8 +82,6 @@ pub struct Spy<L> {
     traffic: Traffic,
     old: Option<Boundaries>,
     reserve: Option<TableReserve>,
-    /// Whether the format lets a full table take an address's counters.
-    has_spare_slots: bool,
 }
 
 impl<L: Layout> Spy<L> {
@@ -98,7 +94,6 @@ impl<L: Layout> Spy<L> {
             notebook: notebook.clone(),
             traffic: setup.traffic,
             old: setup.old,
-            has_spare_slots: false,
             reserve: setup.bulk.map(|bulk| TableReserve::new(bulk.slots, bulk.subscribers)),
         }
     }
@@ -276,8 +271,6 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         }
         let before = found.map(|slot| first_line(&state.get(slot)));
         let verdict = self.middlebox.process(state, &class.parsed, found, packet);
-        let lacks_room = state.vacancies() == 0 && !self.has_spare_slots;
-        self.notebook.borrow_mut().extend(lacks_room.then(|| Deed::Filled(state.shard())));
         let slot = state.find(class.index, class.key);
         if let Some((slot, old)) = slot.zip(self.old) {
             old::age_flow(state, slot, old);
@@ -357,7 +350,6 @@ impl<L: Layout> NetworkFunction for Spy<L> {
     }
 
     fn use_format(&mut self, format: Format) {
-        self.has_spare_slots = format.runtime >= 16;
         self.middlebox.use_format(format);
     }
 

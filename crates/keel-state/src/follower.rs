@@ -212,7 +212,7 @@ impl Follower {
 
     #[cold]
     fn send_notes(&self, log: &Log, term: Term, output: &mut impl Output) {
-        Message::Notes(&log.notes.bytes, log.notes.is_of_format_15).send(self.member, term, output);
+        Message::Notes(&log.notes.bytes).send(self.member, term, output);
     }
 
     pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {

@@ -61,7 +61,7 @@ impl Format {
 
 impl Formats {
     /// What this release speaks: its own format, and that of the release before it.
-    pub const RUNTIME: Self = Self { oldest: Format::of_runtime(15), newest: Format::of_runtime(16) };
+    pub const RUNTIME: Self = Self { oldest: Format::of_runtime(16), newest: Format::of_runtime(17) };
 
     /// For a program that reads no function's records or settings.
     pub const ANY_FUNCTION: Self = Self::with_function(0..=u8::MAX);
@@ -150,7 +150,7 @@ impl std::error::Error for FormatMismatch {}
 /// # use keel_state::Since;
 /// #[derive(serde::Serialize, serde::Deserialize)]
 /// struct Message {
-///     #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
+///     #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
 ///     added: u32,
 /// }
 /// ```

@@ -86,9 +86,7 @@ impl<R: Record, D: Derived<R>> Recovery<R, D> {
                 self.replica.comparison.tell(self.term.shard, context);
                 context.tally.add(Event::BatchesCaughtUp, is_new?.into());
             }
-            Message::Notes(bytes, is_old) if self.source == Some(from) => {
-                self.replica.take_notes(bytes, is_old)?
-            }
+            Message::Notes(bytes) if self.source == Some(from) => self.replica.take_notes(bytes)?,
             Message::Batch(_) | Message::Notes(..) => {}
             Message::Probe(_) => return Err(Event::MessagesMalformed),
         }

@@ -190,7 +190,7 @@ impl Client {
         several: Several,
         mut take: impl FnMut(usize, Response) -> Option<Result<(), String>>,
     ) -> Vec<String> {
-        if !several.go_together() || self.members().iter().any(|it| it.formats.newest.runtime < 16) {
+        if !several.go_together() {
             return self.search_files(summary, patience, || several.apart(), take).await;
         }
         // A connection's first request has to be short.

@@ -1,4 +1,4 @@
-//! What nodes say of floods, to commands and to each other. From format 16 on.
+//! What nodes say of floods, to commands and to each other.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;

@@ -102,7 +102,7 @@ impl FunctionRequest for ShardCounts {
 pub(crate) struct Census {
     /// `cluster.shards`.
     pub shards: Option<u16>,
-    /// These three are sent empty and not read. Format 15 has them, and the encoding is positional.
+    /// These three are sent empty and not read. Format 16 has them, and the encoding is positional.
     same_as_in: Option<u16>,
     addresses: Vec<[Ipv4Addr; 2]>,
     samples: Vec<(keel_functions::SubscriberName, Ipv4Addr)>,
@@ -190,16 +190,19 @@ pub(crate) struct Prospect {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::block_log::{Count, KeepFlows, Marks};
+    use crate::block_log::{Count, Marks};
+
+    /// Topic 6, which only the upgrade to format 16 used.
+    const KEEP_FLOWS: &str = "KeepFlows.run.node: u16\nKeepFlows.run.incarnation: u64\nKeepFlows.first: u64\nKeepFlows.events: bytes\n";
 
     #[test]
     fn format_sample() {
-        keel_samples::check("nat-requests", |_| {
+        keel_samples::check("nat-requests", |format| {
             let counts = keel_samples::message::<(ShardCounts, <ShardCounts as FunctionRequest>::Response)>(
                 "ShardCounts",
             ) + &keel_samples::message::<(Count, <Count as FunctionRequest>::Response)>("Count")
                 + &keel_samples::message::<Marks>("Marks")
-                + &keel_samples::message::<KeepFlows>("KeepFlows");
+                + if format.runtime == 16 { KEEP_FLOWS } else { "" };
             [
                 keel_samples::message::<Request>("Request"),
                 keel_samples::message::<Response>("Response"),

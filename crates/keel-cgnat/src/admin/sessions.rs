@@ -1,5 +1,5 @@
 //! The way of an accounting message: from the node that has taken it to the owner of the subscriber's shard, and from there to
-//! the owner of the shard that has its session. From format 16 on.
+//! the owner of the shard that has its session.
 
 use keel_functions::{FormerFlows, Obstacle, SessionReport, SubscriberName};
 use keel_node::function::FunctionRequest;

@@ -1,4 +1,4 @@
-//! Many searches of the log in one request, for which a node reads each file once. From format 16 on.
+//! Many searches of the log in one request, for which a node reads each file once.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -87,7 +87,7 @@ use self::disk::DiskSink;
 pub use self::excerpt::{Excerpt, Present};
 pub use self::files::Files;
 use self::flows::FlowLog;
-pub(crate) use self::flows::{FlowEntry, FlowHost, FlowRequest, FlowStore, KeepFlows, ON_DISK_SINCE, Tails};
+pub(crate) use self::flows::{FlowEntry, FlowHost, FlowRequest, FlowStore};
 pub(crate) use self::known_logs::Marks;
 pub(crate) use self::local::LocalDisk;
 pub use self::locate::Located;
@@ -125,7 +125,6 @@ const EXPIRE_EVERY: Duration = Duration::from_secs(600);
 pub(crate) struct Reports {
     blocks: Vec<(Sinks, SyncSender<Entry>)>,
     flows: Sender<FlowEntry>,
-    pub flow_tails: Tails,
     /// `None` if this node has no `log.directory`.
     pub flow_store: Option<FlowStore>,
 }
@@ -143,7 +142,7 @@ pub(crate) fn queues(config: &Config, files: Option<&Files>) -> (Reports, Queues
     let (senders, receivers) = sinks.into_iter().filter(|(_, wanted)| *wanted).map(queue).unzip();
     let (flows, of_flows) = mpsc::channel();
     let flow_store = files.map(|files| FlowStore::new(files, config.log.keep_flows_hours));
-    let reports = Reports { blocks: senders, flows, flow_tails: Tails::default(), flow_store };
+    let reports = Reports { blocks: senders, flows, flow_store };
     (reports.clone(), Queues(receivers, of_flows, reports))
 }
 
@@ -172,7 +171,7 @@ impl Queues {
         troubles: &Troubles,
         (courier, inbox): (Courier, Inbox),
     ) -> Result<()> {
-        let Self(queues, of_flows, Reports { blocks: senders, flow_tails: tails, flow_store, .. }) = self;
+        let Self(queues, of_flows, Reports { blocks: senders, flow_store, .. }) = self;
         let for_collector = senders.into_iter().find(|(sink, _)| *sink == Sinks::COLLECTOR);
         // There is no collector without a directory.
         let Some((disk, store)) = disk.zip(flow_store) else { return Ok(()) };
@@ -186,14 +185,8 @@ impl Queues {
             });
         })?;
         start_tails(config, me, &disk.files, &store, troubles)?;
-        FlowLog {
-            host: host.clone(),
-            store,
-            tails,
-            credentials: config.credentials(),
-            troubles: troubles.clone(),
-        }
-        .start(config, me, of_flows)?;
+        FlowLog { host: host.clone(), store, credentials: config.credentials(), troubles: troubles.clone() }
+            .start(config, me, of_flows)?;
         for (sink, queue) in queues {
             let (config, me, host, troubles) = (config.clone(), me.clone(), host.clone(), troubles.clone());
             let (disk, stand_in) = (disk.clone(), stand_in.clone());

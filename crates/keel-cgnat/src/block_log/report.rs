@@ -140,9 +140,9 @@ mod tests {
 
     #[test]
     fn format_sample() {
-        keel_samples::check("account-log", |format| {
+        keel_samples::check("account-log", |_| {
             let reports = ["100.64.0.7", "100.64.0.7%300", "2001:db8:100:700::/56"].map(report);
-            let lines = reports.iter().flat_map(Report::lines).filter(|_| format.runtime >= 16);
+            let lines = reports.iter().flat_map(Report::lines);
             lines.map(|(file, line)| format!("{file}: {}", String::from_utf8(line).unwrap())).collect()
         });
     }

@@ -25,7 +25,7 @@ use super::time::HOUR_MS;
 use super::{Files, GATHER, NO_LOG, Report, Status, line};
 use crate::process::calendar_ms;
 
-/// Asks for the page of a file of blocks that begins at this byte. The answer is its lines, and where the next begins. From format 16 on.
+/// Asks for the page of a file of blocks that begins at this byte. The answer is its lines, and where the next begins.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadLines(FileId, u64);
 

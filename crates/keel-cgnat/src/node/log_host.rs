@@ -10,7 +10,7 @@ use keel_node::node::Handle;
 use keel_state::{ShardId, Standing};
 
 use super::questions;
-use crate::block_log::{CHECKPOINT_EVERY, Contacts, Entry, FlowEntry, FlowHost, Host, ON_DISK_SINCE};
+use crate::block_log::{CHECKPOINT_EVERY, Contacts, Entry, FlowEntry, FlowHost, Host};
 use crate::plan::within;
 
 /// Leaves the worker time for its packets. It also bounds the flows that one worker can log in a second.
@@ -75,10 +75,6 @@ impl<L: Layout> FlowHost for LogHost<L> {
 
     fn logs_flows(&self) -> bool {
         self.plan().logs_flows()
-    }
-
-    async fn keeps_flows_on_disk(&self) -> bool {
-        self.node.format().await.is_some_and(|format| format.runtime >= ON_DISK_SINCE)
     }
 }
 

@@ -44,8 +44,8 @@ use crate::admin::{
     WorstAddresses,
 };
 use crate::block_log::{
-    self, AccountLines, Count, Courier, Files, FindReports, FlowRequest, Host, KeepFlows, LocalDisk, Located,
-    Marks, NO_LOG, ReadLines, Reports, Troubles, check_times,
+    self, AccountLines, Count, Courier, Files, FindReports, FlowRequest, Host, LocalDisk, Located, Marks,
+    NO_LOG, ReadLines, Reports, Troubles, check_times,
 };
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -154,11 +154,6 @@ impl<L: Layout> Extension for Services<L> {
                 let known = &self.log_disk.as_ref()?.known_logs;
                 known.add(marks);
                 return Some(Envelope::reply::<Marks>(&Marks(known.list())));
-            }
-            if let Some(flows) = request.open() {
-                return Some(Envelope::reply::<KeepFlows>(
-                    &self.log.as_ref().map(|_| self.reports.flow_tails.keep(flows))?,
-                ));
             }
             if let Some(request) = request.open::<FlowRequest>() {
                 let store = self.reports.flow_store.clone();

@@ -25,7 +25,7 @@ use keel_functions::{CollectorProtocol, Occupancy, Placement};
 use keel_node::config::policy;
 use keel_node::function::{self, Policy};
 use keel_packet::rss::{Abilities, Lanes};
-use keel_state::{DerivedSize, Format, ShardId, Side};
+use keel_state::{DerivedSize, ShardId, Side};
 use toml::{Table, Value};
 
 pub use self::filter::Filter;
@@ -36,7 +36,6 @@ use crate::block_log::{Files, FlowStore, Salvage};
 use crate::process::calendar_ms;
 
 const POOL: &str = "nat.pool";
-const FIRST_WITH_LANES: Format = Format::of_runtime(16);
 const OVER_UDP: &str = "is over UDP, so no node can tell if the collector misses events; \
     use TCP, or watch its sequence numbers and run `keel resend`";
 const NO_ACCOUNTS: &str = "NetFlow 9 has no field for an account, so the collector is sent nothing of `[radius]`; \
@@ -45,19 +44,6 @@ const NO_ACCOUNTS: &str = "NetFlow 9 has no field for an account, so the collect
 pub(crate) const WITH_REALMS: &str = " (with `wire.inside.realms`)";
 /// The longest policy, with the addresses that have been added and retired. What etcd takes beyond that is for the released ones.
 const MOST_BYTES_GROWN: usize = 740_000;
-
-/// What a policy of format 15 cannot have.
-const NEW_IN_FORMAT_16: &[&str] = &[
-    "subscribers.max_sessions",
-    r#"firewall.rules.action = "reject""#,
-    r#"subscribers.classes.rules.action = "reject""#,
-    "subscribers.classes.deterministic",
-    "nat.forwards.ports",
-    "nat.one_to_one",
-    "nat.gateways",
-    "subscribers.classes.gateways",
-    "pcp",
-];
 
 impl function::Plan for NodePlan {
     fn policy(&self) -> &Policy {
@@ -118,10 +104,6 @@ impl function::Plan for NodePlan {
             }
         }
         Ok(sections)
-    }
-
-    fn new_settings(&self) -> Vec<(String, Format)> {
-        NEW_IN_FORMAT_16.iter().map(|&it| (it.to_owned(), Format::of_runtime(16))).collect()
     }
 
     fn policy_with_rest(&self, rest: Duration) -> Policy {
@@ -194,9 +176,8 @@ impl function::Plan for NodePlan {
         &[(POOL, "change the pool with `keel apply`"), (Placement::LANES, "leave it out")]
     }
 
-    fn policy_to_found(&self, fixed_settings: Option<&BTreeMap<String, String>>, format: Format) -> Policy {
-        let wanted = self.plan.has_lanes() && format.includes(FIRST_WITH_LANES);
-        let lanes = fixed_settings.map_or(wanted, |it| it.contains_key(Placement::LANES));
+    fn policy_to_found(&self, fixed_settings: Option<&BTreeMap<String, String>>) -> Policy {
+        let lanes = fixed_settings.map_or(self.plan.has_lanes(), |it| it.contains_key(Placement::LANES));
         Policy {
             settings: Policy::of(&self.plan.policy().clone().with_lanes(lanes)).settings,
             ..self.policy.clone()

@@ -9,7 +9,6 @@ use crate::{Command, Failover, Layout, Proposal, Rewrite};
 
 /// What etcd allows in a transaction that has others inside it, less one for reading the formats. A rewrite takes two, and a failover one.
 const OPERATIONS_AT_ONCE: usize = 126;
-const ENLISTS_ANY_SINCE: keel_state::Format = keel_state::Format::of_runtime(16);
 /// The most rewrites in one proposal.
 pub const REWRITES_AT_ONCE: usize = 48;
 
@@ -28,9 +27,7 @@ impl Control {
             calm: self.is_calm(now),
             policy: self.policy.held,
             table_size: self.policy.table_size,
-            enlists_any: self.formats().newest.includes(ENLISTS_ANY_SINCE),
             rests_until: self.policy.rests_until.max(self.policy.peers_rest_until),
-            stores_rest: self.formats.newest.runtime >= 16,
         }
     }
 

@@ -2,7 +2,7 @@
 
 mod parts;
 
-use keel_state::{Entry, Epoch, Formats, NodeId, ShardId, Since};
+use keel_state::{Entry, Epoch, Formats, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 pub use self::parts::{BeaconPort, RouterLoss, Traffic, Unfit};
@@ -98,13 +98,10 @@ pub(crate) struct View {
     /// None of the shards that it owns waits for the holders of a past epoch.
     pub has_recovered: bool,
     /// Some of its [routers that send packets without BFD](crate::Forwarding::senders).
-    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
     pub senders: Vec<u32>,
     /// The lost nodes that have just come back, and had not been in the routes meanwhile. It is for those who reach them only by a relay.
-    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
     pub excused: NodeSet,
     /// How well it does its share.
-    #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
     pub fitness: Fitness,
 }
 

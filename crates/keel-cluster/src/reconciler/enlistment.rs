@@ -24,17 +24,16 @@ const ENLISTED_WITHIN: Duration = Duration::from_secs(120);
 impl Reconciler<'_> {
     /// The nodes that this one's workers are to enlist. That is safe whatever etcd holds.
     pub fn enlistments(&self, is_store_out: bool) -> Vec<(ShardId, Epoch, Member)> {
-        let takes_any = self.enlists_any && is_store_out;
         let enlistment = |(shard, entry): (ShardId, Option<&Entry>)| {
-            let entry =
-                entry.filter(|entry| entry.may_enlist || takes_any && self.is_short_or_in_one_zone(entry))?;
+            let entry = entry
+                .filter(|entry| entry.may_enlist || is_store_out && self.is_short_or_in_one_zone(entry))?;
             let Standing::Owner { complete_backups, caught_up_kept, has_enlisted: false, .. } =
                 self.standing(shard, entry)?
             else {
                 return None;
             };
             let overdue = || {
-                let others = takes_any.then(|| self.by_willingness(shard)).into_iter().flatten();
+                let others = is_store_out.then(|| self.by_willingness(shard)).into_iter().flatten();
                 let member =
                     entry.kept().chain(others).find(|&member| self.may_cover(shard, entry, member))?;
                 let is_free = all_complete(entry, complete_backups) && !self.must_hand_over(entry);
@@ -49,16 +48,14 @@ impl Reconciler<'_> {
     /// Whether the owner in `entry` may have enlisted a node that it does not list. A cluster that has only one zone has none to enlist for that.
     pub(super) fn may_have_enlisted_any(&self, entry: &Entry) -> bool {
         let is_elsewhere = |node: &Registration| !self.members.share_zone(node.member.node, entry.owner.node);
-        self.enlists_any
-            && self.is_short_or_in_one_zone(entry)
+        self.is_short_or_in_one_zone(entry)
             && (entry.holders().count() < self.settings.copies || self.members.all().any(is_elsewhere))
     }
 
     /// Whether nodes that `entry` does not foresee must say that they have no copy. An owner that still runs has enlisted nobody
     /// if it cannot lead, but an earlier one may have.
     fn asks_all(&self, entry: &Entry) -> bool {
-        entry.keeps_unlisted
-            || self.enlists_any && self.members.has_ended(entry.owner) && self.is_short_or_in_one_zone(entry)
+        entry.keeps_unlisted || self.members.has_ended(entry.owner) && self.is_short_or_in_one_zone(entry)
     }
 
     /// Whether this node is one of those, and has none that could serve. A kept copy that the entry awaits in vain says so too.

@@ -62,10 +62,6 @@ pub struct Reconciler<'a> {
     pub table_size: Option<TableSize>,
     /// Until when a port may rest by an earlier policy, whose rest was longer.
     pub rests_until: Time,
-    /// Whether the cluster's format lets an owner enlist a node that its entry does not foresee.
-    pub enlists_any: bool,
-    /// Whether every node can read an entry that [has its rest](Entry::rest_s).
-    pub stores_rest: bool,
 }
 
 impl Reconciler<'_> {
@@ -210,7 +206,7 @@ impl Reconciler<'_> {
     /// The longest that a port may be resting for, by all that this node knows of policies.
     fn rest_s(&self) -> u32 {
         let rest = self.settings.rest.max(self.rests_until.since(self.now));
-        if self.stores_rest { rest.as_secs_f64().ceil() as u32 } else { 0 }
+        rest.as_secs_f64().ceil() as u32
     }
 
     /// Lets the shard use its new size, once every holder has a table of that (rule 19).

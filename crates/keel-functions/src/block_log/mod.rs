@@ -74,17 +74,6 @@ fn block_key<L: Layout>(block: SocketAddrV4) -> Flow<L> {
     Flow::aside(Class::Block, 0, [NOBODY, block, NOBODY])
 }
 
-/// Whom a block is logged for, if anybody.
-pub(crate) fn holder_of<L: Layout>(
-    store: &keel_state::Store<Flow<L>, crate::Occupancy>,
-    block: SocketAddrV4,
-) -> Option<SubscriberName> {
-    let index = crate::flow::index_for(Side::Outside);
-    store
-        .record_with(index, keel_state::Record::key(&block_key::<L>(block), index))
-        .map(Flow::subscriber_name)
-}
-
 /// Logs that a block is free, unless it is in a run. The caller has just removed the record of its last port.
 pub(crate) fn release<L: Layout>(
     state: &mut State<'_, L>,

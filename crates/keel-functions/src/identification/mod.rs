@@ -49,8 +49,6 @@ pub(crate) struct Scope {
 /// Which records of counters a table can take.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Room {
-    /// An address's, unless it is full. The worker then counts on alone, as in format 15.
-    Vacancies,
     /// An address's, for which each table has a slot to spare.
     Spare,
     /// Those of busy destinations too.
@@ -202,7 +200,7 @@ impl Identifications {
             runs.passed_at[counter] = None;
         }
         busy.next(state, scope, run, lifetime)
-            .unwrap_or_else(|| Self::next_shared(runs, state, scope, run, lifetime, room))
+            .unwrap_or_else(|| Self::next_shared(runs, state, scope, run, lifetime))
     }
 
     fn next_shared<L: Layout>(
@@ -211,7 +209,6 @@ impl Identifications {
         scope: Scope,
         run: u8,
         lifetime: Timeout,
-        room: Room,
     ) -> u16 {
         let (record, now) = (record_for(scope.source, 0), state.now());
         let found = mapping::find(state, Side::Inside, &record);
@@ -230,10 +227,7 @@ impl Identifications {
         (runs.written_at, runs.written.deadline) = (now, now.after(lifetime));
         let record = *Typed::new(record, runs.written);
         let found = found.map(|(slot, _)| slot);
-        match room {
-            Room::Vacancies => state.put(found, &record),
-            Room::Spare | Room::Ample => state.put_even_if_full(found, &record),
-        };
+        state.put_even_if_full(found, &record);
         runs.next_at(place).take()
     }
 }

@@ -4,13 +4,11 @@ use std::time::Duration;
 
 use keel_packet::Ordinary;
 use keel_state::{
-    Classified, Cut, Fate, Format, NetworkFunction, ShardId, ShardTime, Side, Slot, Splice, Store, Timeout,
+    Classified, Cut, Fate, Format, NetworkFunction, ShardId, ShardTime, Side, Slot, Splice, Timeout,
 };
 
 use super::Middlebox;
 use super::classify::{Parsed, Path};
-use super::tunnels;
-use crate::block_log::{self};
 use crate::flow::Class;
 use crate::reassembly::Reassembly;
 use crate::{DropReason, Flow, Layout, Note, Occupancy, State};
@@ -101,7 +99,7 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
 
     fn rescheduled(&self, record: &Flow<L>, deadline: ShardTime, is_asleep: bool) -> Flow<L> {
         let record = record.asleep(is_asleep && record.is_flow());
-        match self.format.runtime >= 16 && matches!(record.class(), Class::Flow | Class::Former) {
+        match matches!(record.class(), Class::Flow | Class::Former) {
             true => record.credited_until(deadline),
             false => record.with_deadline(deadline),
         }
@@ -129,10 +127,6 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
         self.format = format;
     }
 
-    fn outlasts_upgrade(&self, store: &Store<Flow<L>, Occupancy>, record: &Flow<L>, _: Format) -> bool {
-        self.may_outlast_upgrade(store, record)
-    }
-
     #[inline]
     fn outlives_expiry(&self, record: &Flow<L>) -> bool {
         record.holds_port() & !record.is_resting() & !record.is_asleep()
@@ -140,24 +134,5 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
 
     fn expire(&mut self, state: &mut State<'_, L>, slot: Slot) {
         self.time_out(state, slot);
-    }
-}
-
-impl<L: Layout> Middlebox<L> {
-    /// Only 0.2.0 can have opened a reflected tunnel, or a flow in a block that is logged for a prefix of another length.
-    #[inline(always)]
-    fn may_outlast_upgrade(&self, store: &Store<Flow<L>, Occupancy>, record: &Flow<L>) -> bool {
-        let nat = self
-            .plan
-            .nat
-            .as_ref()
-            .filter(|_| record.is_flow() && !record.is_resting() && record.is_translated());
-        let Some(nat) = nat else { return true };
-        let is_misnamed = || {
-            let logged = block_log::holder_of(store, nat.block_of(record.as_ipv4().external()));
-            logged.is_some_and(|it| it.id() == record.subscriber() && it != record.subscriber_name())
-        };
-        !(record.is_tunnel() && tunnels::is_reflected(record)
-            || record.subscriber().ipv4().is_none() && is_misnamed())
     }
 }

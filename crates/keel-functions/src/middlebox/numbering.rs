@@ -16,13 +16,7 @@ impl<L: Layout> Middlebox<L> {
     /// Whether a whole packet of NAT44 is numbered, if it may be split.
     #[inline(always)]
     pub(super) fn numbers_whole(&self, packet: &[u8]) -> bool {
-        self.numbers_all() && ipv4::stated_len(packet) > NEVER_SPLIT
-    }
-
-    /// Whether every node knows the counters of busy destinations. Without them NAT44's whole packets would soon wrap the shared ones.
-    #[inline(always)]
-    fn numbers_all(&self) -> bool {
-        self.format.runtime >= 16
+        ipv4::stated_len(packet) > NEVER_SPLIT
     }
 
     /// For a packet of `flow` that is to get an identification in the fast path: those from which that must differ.
@@ -75,7 +69,6 @@ impl<L: Layout> Middlebox<L> {
     pub(super) fn identify(&mut self, state: &mut State<'_, L>, scope: Scope, run: u8) -> u16 {
         let free = self.free_for_flows(state);
         let room = match free > 0 && self.plan.limits.table_reserve.limit(free).is_none() {
-            _ if !self.numbers_all() => Room::Vacancies,
             true => Room::Ample,
             false => Room::Spare,
         };

@@ -93,8 +93,8 @@ impl<L: Layout> Middlebox<L> {
     }
 }
 
-/// Whether a tunnel's packets would come round as its own answers. None opens, but a table of format 14 may have one.
-pub(super) fn is_reflected<L: Layout>(tunnel: &Flow<L>) -> bool {
+/// Whether a tunnel's packets would come round as its own answers. None opens.
+fn is_reflected<L: Layout>(tunnel: &Flow<L>) -> bool {
     tunnel.is_translated() && tunnel.external().address() == tunnel.remote().address()
 }
 

@@ -11,7 +11,7 @@ use keel_packet::{Endpoint, Headers, Refusal, ip, ipv4};
 use keel_state::{Exit, Side};
 
 use super::envelope::qualified;
-use super::{Middlebox, Parsed, check_checksum, tunnels};
+use super::{Middlebox, Parsed, check_checksum};
 use crate::pacer::Budget;
 use crate::{DropReason, Layout, Note, Realm, State, SubscriberId, flow, former};
 
@@ -96,14 +96,6 @@ impl<L: Layout> Middlebox<L> {
         let is_of_flow =
             || found.map(|slot| state.get(slot)).is_some_and(|it| self.is_open_to(state, &it, side));
         self.check_remote(parsed, flow::local_and_remote(side, headers).1.address(), is_of_flow)?;
-        if headers.protocol().is_tunnel()
-            && found.is_some_and(|slot| {
-                let flow = state.get(slot);
-                self.is_open_to(state, &flow, side) && tunnels::is_reflected(&flow)
-            })
-        {
-            return Err(DropReason::TunnelTaken);
-        }
         let realm = self.realm_ahead(state, side, headers, found);
         let mtu = match (self.changes_family(state, side, headers, found), side) {
             (false, _) => realm.map_or(Ok(&self.plan.path), |it| self.plan.path_to(it))?.mtu,

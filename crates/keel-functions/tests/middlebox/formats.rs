@@ -24,13 +24,12 @@ fn ipv6_packet() -> Vec<u8> {
     packet
 }
 
-/// These changes, in a cluster that was founded in `format`.
-fn founded_in(format: Format, changes: &str) -> String {
-    format!("{changes}\nnat.placement.lanes = {}", format.runtime >= 16)
+fn with_lanes(changes: &str) -> String {
+    format!("{changes}\nnat.placement.lanes = true")
 }
 
 fn records<L: Layout>(format: Format, changes: &str, more: &[Vec<u8>]) -> String {
-    let mut rig = Rig::<L>::in_layout(1, &founded_in(format, changes));
+    let mut rig = Rig::<L>::in_layout(1, &with_lanes(changes));
     rig.pair.use_format(format);
     let external = rig.outbound(&Tcp::syn(100).between(CLIENT, SERVER)).unwrap();
     rig.inbound(&Tcp::syn(900).ack(101).between(SERVER, external)).unwrap();
@@ -58,8 +57,8 @@ fn sharding_format_sample() {
     let inbound =
         [1, 200].map(|n| (Side::Outside, wire::udp(SERVER, SocketAddrV4::new([198, 18, 0, n].into(), 2000))));
     let packets = [&outbound[..], &inbound, &[(Side::Inside, ipv6_packet())]].concat();
-    check("sharding", |format| {
-        let changes = founded_in(format, &format!("nat.pool = ['198.18.0.0/24']\n{IPV6}"));
+    check("sharding", |_| {
+        let changes = with_lanes(&format!("nat.pool = ['198.18.0.0/24']\n{IPV6}"));
         let function = Middlebox::<Wide>::new(Arc::new(Plan::new(settings(&changes), 48).unwrap()), [0; 32]);
         packets.iter().map(|(side, packet)| bytes(function.steer(*side, packet).unwrap(), packet)).collect()
     });
@@ -68,8 +67,8 @@ fn sharding_format_sample() {
 #[test]
 fn policy_format_sample() {
     let rules = "firewall.rules = [{ action = 'drop', protocol = 'tcp', destination = '192.0.2.0/24', destination_ports = '25' }]";
-    check("policy", |format| {
-        let plan = Plan::new(settings(&founded_in(format, &[LOGGED, IPV6, rules].join("\n"))), 1).unwrap();
+    check("policy", |_| {
+        let plan = Plan::new(settings(&with_lanes(&[LOGGED, IPV6, rules].join("\n"))), 1).unwrap();
         serde_json::to_string_pretty(plan.policy()).unwrap() + "\n"
     });
 }

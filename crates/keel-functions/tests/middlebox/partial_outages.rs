@@ -2,7 +2,7 @@
 
 use std::net::SocketAddrV4;
 
-use keel_state::{Cut, Format, ShardId, Side};
+use keel_state::{Cut, ShardId, Side};
 
 use crate::rig::{Connection, PASS, Rig};
 use crate::wire::{CLIENT, SERVER, Tcp, udp};
@@ -231,11 +231,10 @@ fn the_far_end_takes_it_up_too_once_the_partition_is_known() {
 /// A record notes how much is left after such a piece, in the bits that also have the mark of a dormant flow.
 #[test]
 fn a_flow_that_sends_a_piece_again_is_dormant_only_once_it_has_timed_out() {
-    for (format, left) in [15, 16].into_iter().flat_map(|format| [(format, 1000), (format, 1400)]) {
+    for left in [1000, 1400] {
         let mut tcp = Connection::established(
             "nat.mapping = 'endpoint-independent'\nnat.filtering = 'address-dependent'",
         );
-        tcp.rig.pair.use_format(Format::of_runtime(format));
         let external = tcp.rig.outbound(&Tcp::at(1_000_001).ack(5_000_001).between(CLIENT, SERVER)).unwrap();
         let call = |rig: &mut Rig, port| {
             rig.inbound(&Tcp::syn(0).between(SocketAddrV4::new(*SERVER.ip(), port), external)).ok()
@@ -243,16 +242,14 @@ fn a_flow_that_sends_a_piece_again_is_dormant_only_once_it_has_timed_out() {
         for len in [500 + left, 500] {
             assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001).data(len)), PASS);
         }
-        assert_eq!(call(&mut tcp.rig, 1), Some(CLIENT), "format {format}, {left} left");
-        if format == 15 {
-            tcp.rig.pair.set_cuts(&[Cut::Suspected]);
-            tcp.rig.wait(10_000.0);
-            assert_eq!(call(&mut tcp.rig, 2), None, "{left} left");
-            tcp.rig.take_over();
-            assert_eq!(call(&mut tcp.rig, 2), None, "{left} left");
-            assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001).data(500)), PASS);
-            assert_eq!(call(&mut tcp.rig, 2), Some(CLIENT), "{left} left");
-        }
+        assert_eq!(call(&mut tcp.rig, 1), Some(CLIENT), "{left} left");
+        tcp.rig.pair.set_cuts(&[Cut::Suspected]);
+        tcp.rig.wait(10_000.0);
+        assert_eq!(call(&mut tcp.rig, 2), None, "{left} left");
+        tcp.rig.take_over();
+        assert_eq!(call(&mut tcp.rig, 2), None, "{left} left");
+        assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001).data(500)), PASS);
+        assert_eq!(call(&mut tcp.rig, 2), Some(CLIENT), "{left} left");
     }
 }
 
@@ -352,9 +349,8 @@ fn a_cut_keeps_the_flows_of_a_subscriber_that_is_near_its_quota() {
 }
 
 #[test]
-fn an_open_port_is_not_kept_on_suspicion_before_the_upgrade_is_finished() {
+fn an_open_port_is_not_kept_on_suspicion() {
     let mut rig = Rig::new("nat.mapping = 'endpoint-independent'\nnat.filtering = 'endpoint-independent'");
-    rig.pair.use_format(Format::of_runtime(15));
     let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
     rig.pair.set_cuts(&[Cut::Suspected]);
     rig.wait(301.0);

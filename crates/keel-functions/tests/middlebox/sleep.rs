@@ -3,7 +3,7 @@
 use std::net::{Ipv6Addr, SocketAddrV6};
 
 use keel_functions::{DropReason, FlowEvent, Realm, Wide};
-use keel_state::{Cut, Format, Side};
+use keel_state::{Cut, Formats, Side};
 
 use crate::ipv6::packets as v6;
 use crate::nat64::embedded;
@@ -337,12 +337,11 @@ fn a_syn_begins_a_new_connection_in_place_of_a_sleeping_one() {
     assert!(tcp.server(Tcp::at(5_000_001).ack(1_000_001).data(1)).is_err());
 }
 
-/// In format 15 no bit tells a deadline that a fault has moved.
 #[test]
 fn flows_from_before_an_upgrade_get_a_whole_timeout_during_it_and_after() {
     for is_finished in [false, true] {
         let mut rig = Rig::new("");
-        rig.pair.use_format(Format::of_runtime(15));
+        rig.pair.use_format(Formats::RUNTIME.oldest);
         let externals = [1, 2].map(|port| {
             rig.wait(0.001);
             rig.open(subscriber(1, port)).unwrap()

@@ -218,20 +218,6 @@ fn a_tunnel_to_its_own_external_address_is_refused() {
 }
 
 #[test]
-fn such_a_tunnel_that_an_earlier_release_opened_passes_nothing_and_is_not_prolonged() {
-    let mut rig = Rig::new("");
-    gre(&mut rig, Inside, HOME).unwrap();
-    let mut record = rig.records()[0];
-    let bytes = zerocopy::IntoBytes::as_mut_bytes(&mut record);
-    let far_end = bytes.windows(4).position(|it| it == OFFICE.octets()).unwrap();
-    bytes[far_end..][..4].copy_from_slice(&EXTERNAL.octets());
-    let mut rig = Rig::new("");
-    rig.pair.transact(keel_state::ShardId(0), |_, state| assert!(state.insert(&record).is_some()));
-    assert_eq!(rig.outcome(Inside, &packet(GRE, HOME, EXTERNAL)), (vec![], Some(TunnelTaken)));
-    assert_eq!(rig.records(), [record]);
-}
-
-#[test]
 fn one_that_was_opened_while_a_partition_is_suspected_keeps_a_neighbour_out_until_it_is_ended() {
     let mut rig = Rig::new("");
     rig.pair.set_cuts(&[keel_state::Cut::Suspected]);

@@ -46,7 +46,7 @@ fn expect_answers(sample: &Path) -> Result<()> {
     let flows = old_flows(sample)?;
     let keel = spec(3, &[])?.keel;
     // From format 15 on, a log says so itself.
-    let shards = (!sample.ends_with("15")).then_some("--shards=8");
+    let shards = (!["15", "16"].iter().any(|format| sample.ends_with(format))).then_some("--shards=8");
     let who = |question: &str, at: &str| {
         let words = ["who", question, "--at", at, "--json", "--archive"];
         json_of(&command(&keel).args(words).arg(sample.join("blocks")).args(shards).output()?)

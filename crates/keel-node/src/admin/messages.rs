@@ -466,19 +466,13 @@ mod tests {
 
     #[test]
     fn format_sample() {
-        keel_samples::check("requests", |format| {
-            let all = [
+        keel_samples::check("requests", |_| {
+            [
                 keel_samples::message::<crate::admin::Identity>("Identity"),
                 keel_samples::message::<Request>("Request"),
                 keel_samples::message::<Response>("Response"),
             ]
-            .concat();
-            // A node of format 15 leaves those requests unanswered.
-            all.split_inclusive('\n')
-                .filter(|line| {
-                    format.runtime >= 16 || !line.contains(".Credits=") && !line.contains(".Searched=")
-                })
-                .collect()
+            .concat()
         });
     }
 }

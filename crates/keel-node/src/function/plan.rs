@@ -113,7 +113,7 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
 
     /// Its policy as the first of a cluster that uses `format`, and that may have its fixed settings already. An earlier release may
     /// have begun that cluster, and then a default that is new does not hold.
-    fn policy_to_found(&self, _fixed_settings: Option<&BTreeMap<String, String>>, _format: Format) -> Policy {
+    fn policy_to_found(&self, _fixed_settings: Option<&BTreeMap<String, String>>) -> Policy {
         self.policy().clone()
     }
 

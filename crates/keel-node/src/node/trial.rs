@@ -19,8 +19,7 @@ pub(super) async fn watch(config: Config, etcd: Etcd, introspection: Introspecti
     tokio::join!(keep_the_way_back(&etcd, &introspection), undo_when_due(&config, &etcd, &introspection));
 }
 
-/// Keeps the version before a trial both in memory and in etcd, which may be wiped or restored. Until an upgrade is finished,
-/// `keel restore-map` is not told of it.
+/// Keeps the version before a trial both in memory and in etcd, which may be wiped or restored.
 async fn keep_the_way_back(etcd: &Etcd, introspection: &Introspection) {
     loop {
         sleep(LOOK_EVERY).await;

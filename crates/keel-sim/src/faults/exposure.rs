@@ -249,18 +249,6 @@ fn so_does_a_third_holder_that_has_been_away_for_over_two_minutes() {
     });
 }
 
-/// Until the upgrade is finished. It must start afresh, and not from an older copy.
-#[test]
-fn a_shard_that_never_had_the_node_that_returns_while_etcd_is_down_starts_afresh() {
-    static LOSSES: AtomicUsize = AtomicUsize::new(0);
-    check_in(Some(Formats::RUNTIME.oldest), 24, (4, 3, None), |world| {
-        crash_the_holders_after_a_stranger_returns(world)?;
-        LOSSES.fetch_add(shards_lost(world), Relaxed);
-        Ok(())
-    });
-    assert!(LOSSES.load(Relaxed) > 0, "no seed has such a shard");
-}
-
 #[test]
 fn a_zone_that_returns_while_etcd_is_down_saves_every_flow() {
     check(3, 2, Some(2), |world| {

@@ -116,10 +116,7 @@ impl World {
             self.take_routers((0..self.nodes.len()).collect(), 3 * SECOND / 2);
             self.talk_for(7 * SECOND / 2, &mut talkers)?;
         }
-        // In format 15 each outage starts the timeout again.
-        if self.format.runtime >= 16 {
-            self.expect_none(&idle, |it| !it.is_asleep(), "never falls asleep")?;
-        }
+        self.expect_none(&idle, |it| !it.is_asleep(), "never falls asleep")?;
         self.talk_for(TIMEOUT - SECOND, &mut talkers)?;
         self.expect_none(&idle, |_| true, "never expires")?;
         for talker in &talkers {

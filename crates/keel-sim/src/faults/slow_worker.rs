@@ -51,9 +51,7 @@ fn slow_workers_are_reported_and_replaced_only_if_most_nodes_do_better() {
         world.set_slow(nodes, Some(takes));
         world.run_for(5 * SECOND)?;
         assert_eq!(world.nodes_called_slow(), nodes);
-        // Only from format 16 on do nodes say how well they do.
-        let formats = world.nodes[0].process.as_ref().expect("it has started").control.formats();
-        let is_outdone = nodes <= 2 && formats.newest.runtime >= 16;
+        let is_outdone = nodes <= 2;
         let evicted =
             |world: &World| Vec::from_iter(world.etcd.failovers.iter().map(|it| it.member.node.index()));
         assert_eq!(!evicted(world).is_empty(), is_outdone, "with {nodes} slow, at {takes} ns");

@@ -273,8 +273,6 @@ impl World {
             policy: node.policy,
             table_size: None,
             rests_until: Time::default(),
-            enlists_any: true,
-            stores_rest: true,
         };
         let entries = node.map.iter().filter_map(|(shard, entry)| Some((shard, entry?)));
         let stranded = entries.filter(|(shard, entry)| reconciler.is_stranded(*shard, entry));

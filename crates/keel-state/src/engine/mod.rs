@@ -55,8 +55,8 @@ use crate::recovery::Recovery;
 use crate::replica::Replica;
 use crate::round_trip::RoundTrip;
 use crate::{
-    BurstFunction, Derived, Epoch, Event, Format, Formats, Member, NodeId, Output, Record, Settings, ShardId,
-    ShardTime, Sizing, Store, TableSize, Tally, Time, Transaction, WorkerNumber,
+    BurstFunction, Derived, Epoch, Event, Member, NodeId, Output, Record, Settings, ShardId, ShardTime,
+    Sizing, Store, TableSize, Tally, Time, Transaction, WorkerNumber,
 };
 
 /// Where an engine gets empty stores. Making and freeing one is slow, so a node has another thread do it.
@@ -155,8 +155,6 @@ pub struct Engine<F: BurstFunction> {
     parking: Parking,
     parks_for: Vec<NodeId>,
     surroundings: Surroundings,
-    /// The newest that every node can read.
-    pub(crate) format: Format,
     round_trip: RoundTrip,
     refusal: Refusal,
     maintenance: Maintenance,
@@ -203,7 +201,6 @@ impl<F: BurstFunction> Engine<F> {
             parking: Parking::new(me, &settings),
             parks_for: Vec::new(),
             surroundings: Surroundings::default(),
-            format: Formats::RUNTIME.oldest,
             round_trip: RoundTrip::default(),
             refusal: Refusal::default(),
             maintenance: Maintenance::default(),

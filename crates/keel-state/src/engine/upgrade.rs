@@ -6,9 +6,7 @@ use crate::{BurstFunction, Format, Record, ShardId, Time};
 impl<F: BurstFunction> Engine<F> {
     /// Says that every node can now read `format`, to [the function](crate::NetworkFunction::use_format) too.
     pub fn use_format(&mut self, format: Format) {
-        self.format = format;
         self.function.use_format(format);
-        self.for_each_owner(|owner| owner.faults_mut().use_format(format));
     }
 
     /// A record of a shard that this worker owns, as `format` has it, if that is any different. See [`Record::upgraded`].
@@ -22,17 +20,10 @@ impl<F: BurstFunction> Engine<F> {
         let Role::Owner(owner) = &self.shards.get(shard.index())?.role else { return None };
         let upgraded = record.upgraded(format);
         let mut record = upgraded.unwrap_or(*record);
-        if !self.function.outlasts_upgrade(&owner.store, &record, format) {
-            record.set_deadline(owner.log.clock.time(now).long_ago().minus_millis(1));
-        } else if format.runtime == 16
-            && record.deadline().is_credited()
-            && self.function.idle_timeout(&record).is_some()
-        {
-            // In format 15, half of all deadlines seem to have had the time of a fault.
-            record.set_deadline(record.deadline().plus_millis(1));
-        } else {
+        if self.function.outlasts_upgrade(&owner.store, &record, format) {
             return upgraded;
         }
+        record.set_deadline(owner.log.clock.time(now).long_ago().minus_millis(1));
         Some(record)
     }
 }

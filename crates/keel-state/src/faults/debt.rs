@@ -7,7 +7,7 @@
 //!
 //! A deadline that a fault has moved by over a second is [credited](ShardTime::is_credited). No deadline moves back.
 
-use crate::{Cut, MAX_RECORDS, NetworkFunction, Record, SHORTEST_OUTAGE, Seq, ShardTime, Slot, Timeout};
+use crate::{Cut, MAX_RECORDS, NetworkFunction, SHORTEST_OUTAGE, Seq, ShardTime, Slot, Timeout};
 
 pub(super) const DAY_MS: u32 = 86_400_000;
 /// No fault is taken to be older, so that its start can still be compared with a deadline.
@@ -25,13 +25,11 @@ pub(crate) struct Fault {
     /// It is nothing to a record whose deadline is earlier.
     pub start: ShardTime,
     pub lost_ms: u32,
-    /// Nor to any sleeper. Only the notes of format 15 need that, since they have no start.
-    pub skips_sleepers: bool,
 }
 
 impl Fault {
     pub fn new(cut: Option<Cut>, start: ShardTime, lost_ms: u32) -> Self {
-        Self { cut, start, lost_ms, skips_sleepers: false }
+        Self { cut, start, lost_ms }
     }
 
     /// A shard that has stopped writes nothing, so after so long its deadlines may have gone round.
@@ -50,10 +48,7 @@ impl Fault {
         record: &F::Record,
         deadline: ShardTime,
     ) -> bool {
-        self.is_endless()
-            || deadline.millis_since(self.start) >= 0
-                && !(self.skips_sleepers && record.sleeps_under().is_some())
-                && self.hits(function, record)
+        self.is_endless() || deadline.millis_since(self.start) >= 0 && self.hits(function, record)
     }
 }
 
@@ -67,13 +62,13 @@ pub(super) struct Debt {
 }
 
 impl Debt {
-    /// The `deadline` of a record with this `timeout`, once it is paid. Deadlines of format 15 have no bit that `tells_credit`.
+    /// The `deadline` of a record with this `timeout`, once it is paid.
     pub fn pay<F: NetworkFunction>(
         &self,
         function: &F,
         record: &F::Record,
-        (deadline, timeout): (ShardTime, Timeout),
-        tells_credit: bool,
+        deadline: ShardTime,
+        timeout: Timeout,
     ) -> ShardTime {
         let caught = self.ended.iter().filter(|it| it.has_caught(function, record, deadline));
         let Some(longest) = caught.max_by_key(|it| it.lost_ms) else { return deadline };
@@ -82,7 +77,7 @@ impl Debt {
             return whole.credited();
         }
         let mut gain_ms = whole.age_of(deadline);
-        let is_further = tells_credit && deadline.is_credited();
+        let is_further = deadline.is_credited();
         if is_further {
             let covered = self.others.iter().filter(|it| it.hits(function, record)).map(|it| it.lost_ms);
             gain_ms = gain_ms.min(longest.lost_ms.saturating_sub(covered.max().unwrap_or(0)));

@@ -11,7 +11,6 @@
 mod debt;
 mod extent;
 mod notes;
-mod notes_15;
 mod streak;
 
 use std::time::Duration;
@@ -21,7 +20,7 @@ pub use self::notes::FaultKind;
 pub(crate) use self::notes::Notes;
 use self::streak::Streak;
 use crate::time::GRACE_MS;
-use crate::{Cut, Format, NetworkFunction, Record, SHORTEST_OUTAGE, ShardTime, Slot, Timeout};
+use crate::{Cut, NetworkFunction, Record, SHORTEST_OUTAGE, ShardTime, Slot, Timeout};
 
 /// A fault is seen up to so long after it has begun. While there is room, no record expires sooner after its deadline.
 pub(crate) const NOTICE_MS: u32 = 300;
@@ -111,8 +110,6 @@ pub(crate) struct Faults {
     pub debts: Debts,
     /// The end and the length in milliseconds of what [may not have passed](crate::skips). It is only carried from owner to owner.
     pub skipped: Option<(ShardTime, u32)>,
-    /// Whether the cluster uses format 16. Before that, any deadline may seem to be credited.
-    pub has_format_16: bool,
     /// The faults that have become debts since they were last taken.
     pub credits: Vec<Credit>,
 }
@@ -132,11 +129,6 @@ impl Faults {
         if self.gap_ms(now) <= TOLD_EVERY_MS + GRACE_MS {
             (self.served_at, self.service) = (now, Service::Whole);
         }
-    }
-
-    #[inline]
-    pub fn use_format(&mut self, format: Format) {
-        self.has_format_16 = format.runtime >= 16;
     }
 
     /// Whether the copies, which have these `notes`, are due for new ones. They soon hear that debts are paid, so as not to pay them again,
@@ -323,7 +315,7 @@ impl Faults {
         slot: Slot,
     ) -> ShardTime {
         let Some(timeout) = function.idle_timeout(record) else { return record.deadline() };
-        let pay = |deadline, debt: &Debt| debt.pay(function, record, (deadline, timeout), self.has_format_16);
+        let pay = |deadline, debt: &Debt| debt.pay(function, record, deadline, timeout);
         self.debts.owed_to(slot).fold(record.deadline(), pay)
     }
 
@@ -343,7 +335,7 @@ impl Faults {
             // Whatever arrives shows that it is over, a little before the owner notes that.
             true if self.service != Service::Unrouted => {
                 let debt = Debt { ended: vec![fault], others: Vec::new(), end: now };
-                debt.pay(function, record, (deadline, timeout), self.has_format_16)
+                debt.pay(function, record, deadline, timeout)
             }
             false if record.sleeps_under().is_none() && fault.has_caught(function, record, deadline) => {
                 deadline.plus_millis(stop.weight_ms(now))

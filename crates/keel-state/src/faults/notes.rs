@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use super::debt::Fault;
 use super::streak::Streak;
-use super::{Faults, Watched, extent, notes_15};
+use super::{Faults, Watched, extent};
 use crate::decode::{Malformed, take};
 use crate::{Cut, ShardId, ShardTime, Side};
 
@@ -126,7 +126,6 @@ fn digest(cut: &Cut) -> u32 {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Notes {
     pub served_at: ShardTime,
-    pub is_of_format_15: bool,
     /// Only their writer knows these.
     pub has_debts: bool,
     pub troubled_at: Option<ShardTime>,
@@ -135,14 +134,9 @@ pub(crate) struct Notes {
 
 impl Notes {
     /// Notes that have arrived.
-    pub fn checked(bytes: &[u8], is_of_format_15: bool) -> Result<Self, Malformed> {
-        let served_at = match is_of_format_15 {
-            true => notes_15::parse(bytes)?.served_at,
-            false => parse(bytes)?.0.served_at,
-        };
+    pub fn checked(bytes: &[u8]) -> Result<Self, Malformed> {
         Ok(Self {
-            served_at,
-            is_of_format_15,
+            served_at: parse(bytes)?.0.served_at,
             has_debts: false,
             troubled_at: None,
             bytes: bytes.try_into().map_err(|_| Malformed)?,
@@ -151,10 +145,7 @@ impl Notes {
 
     /// What a new owner begins with at `now`, if it sees these `cuts`. It has yet to note them.
     pub(super) fn read(&self, now: ShardTime, cuts: &[Cut]) -> Faults {
-        let read = match self.is_of_format_15 {
-            true => notes_15::parse(&self.bytes).map(|it| it.into_faults(now, cuts)),
-            false => parse(&self.bytes).map(|(head, noted)| into_faults(&head, &noted, now, cuts)),
-        };
+        let read = parse(&self.bytes).map(|(head, noted)| into_faults(&head, &noted, now, cuts));
         // No owner has told this copy anything.
         read.unwrap_or_default()
     }
@@ -211,17 +202,11 @@ impl Faults {
     /// What the copies are to be told.
     #[cold]
     pub fn notes(&self) -> Notes {
-        let served_at = self.served_at;
-        let bytes = match self.has_format_16 {
-            true => self.encode(),
-            false => notes_15::encode(self)[..].try_into().expect("there are few kinds of fault"),
-        };
         Notes {
-            served_at,
-            is_of_format_15: !self.has_format_16,
+            served_at: self.served_at,
             has_debts: !self.debts.is_empty(),
             troubled_at: self.troubled_at,
-            bytes,
+            bytes: self.encode(),
         }
     }
 

@@ -137,7 +137,6 @@ impl<F: BurstFunction> Network<F> {
     ) -> Self {
         let engine = |n| {
             let mut engine = Engine::new(member(n), settings, function(), stores.clone());
-            engine.format = crate::Formats::RUNTIME.newest;
             engine.park_for((0..nodes).map(|n| member(n).node).collect());
             engine
         };

@@ -23,7 +23,7 @@ const REACHES_H: [u64; 4] = [2, 26, 8 * 24, 32 * 24];
 /// A node reads no further hour once it has read so much, which takes some seconds. A log that large has interim updates.
 const MOST_BYTES: usize = 1 << 30;
 
-/// Asks for the reports that bear on a subscriber at some times. From format 16 on.
+/// Asks for the reports that bear on a subscriber at some times.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FindReports {
     subscriber: SubscriberName,

@@ -23,7 +23,7 @@ use crate::process::calendar_ms;
 /// A disk that has failed is the last to be asked for so long, since it may hang.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
 
-/// Asks a node to add these lines to its files of one hour, and to sync them. From format 16 on.
+/// Asks a node to add these lines to its files of one hour, and to sync them.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct AccountLines {
     hour: u64,

@@ -5,7 +5,6 @@
 //! after any failure, whoever has a copy goes on from the cursor.
 
 mod export;
-mod format_15;
 mod record;
 mod requests;
 mod salvage;
@@ -27,7 +26,6 @@ use keel_state::ShardId;
 use tokio::time::sleep;
 
 use self::export::Exporter;
-pub(crate) use self::format_15::{KeepFlows, Tails};
 pub(super) use self::record::Page;
 pub(crate) use self::requests::FlowRequest;
 pub(super) use self::requests::Peer;
@@ -41,14 +39,10 @@ use super::{GATHER, Host, Troubles, runtime};
 use crate::config::Config;
 use crate::process::{calendar_ms, spawn};
 
-/// The format from which flows are on the disks.
-pub(crate) const ON_DISK_SINCE: u8 = 16;
 /// Added to the node's id. Each connection numbers its records, and over UDP a collector tells them apart only by this.
 pub(super) const FIRST_DOMAIN: u32 = 1 << u16::BITS;
 const LOG: &str = "the log of flows";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// After an upgrade is finished, every node has its own events on two disks within this.
-const HANDED_OVER_WITHIN: Duration = Duration::from_secs(60);
 /// A disk that is short of room is warned of until no file has had to go early for so long.
 const SHORT_FOR: Duration = Duration::from_secs(600);
 
@@ -62,9 +56,6 @@ pub(crate) trait FlowHost: Host {
 
     /// Whether the newest plan logs any flows.
     fn logs_flows(&self) -> bool;
-
-    /// Whether the cluster is known to use [`ON_DISK_SINCE`].
-    async fn keeps_flows_on_disk(&self) -> bool;
 }
 
 /// What its threads share.
@@ -72,7 +63,6 @@ pub(crate) trait FlowHost: Host {
 pub(super) struct FlowLog<H> {
     pub host: H,
     pub store: FlowStore,
-    pub tails: Tails,
     pub credentials: Credentials,
     pub troubles: Troubles,
 }
@@ -105,13 +95,7 @@ impl<H: FlowHost> FlowLog<H> {
     }
 
     fn writer(&self) -> Writer<H> {
-        Writer::new(
-            self.host.clone(),
-            self.store.clone(),
-            self.twins(),
-            self.tails.clone(),
-            self.troubles.clone(),
-        )
+        Writer::new(self.host.clone(), self.store.clone(), self.twins(), self.troubles.clone())
     }
 
     fn twins(&self) -> Twins {
@@ -120,24 +104,18 @@ impl<H: FlowHost> FlowLog<H> {
 
     /// It never waits for this node's disk.
     async fn watch(&self) {
-        let (twins, mut on_disk_since) = (self.twins(), None);
+        let twins = self.twins();
         loop {
             sleep(LOOK_EVERY).await;
             let Some(contacts) = self.host.contacts().await else { continue };
             twins.compare(&contacts).await;
-            self.tails.look(&contacts);
-            match on_disk_since {
-                None if self.host.keeps_flows_on_disk().await => on_disk_since = Some(Instant::now()),
-                Some(since) if since.elapsed() >= HANDED_OVER_WITHIN => self.tails.clear(),
-                _ => self.tails.copy(&contacts, &self.credentials).await,
-            }
         }
     }
 
     /// Keeps the files whole, on two disks, and no longer than they are wanted.
     async fn tend(&self) {
         let Self { host, store, troubles, .. } = self;
-        let (mut twins, mut uses_disks, mut short_at) = (self.twins(), false, None);
+        let (mut twins, mut short_at) = (self.twins(), None);
         loop {
             let mut outcome = store.load().and(store.expire(store.uptime_s(), calendar_ms()));
             match store.make_room(|| store.is_short_of_room()) {
@@ -148,18 +126,15 @@ impl<H: FlowHost> FlowLog<H> {
                 short_at.filter(|at| at.elapsed() < SHORT_FOR).map(|_| anyhow!("the disk is nearly full"));
             let consequence = "the oldest files that the collector has are deleted early";
             troubles.note_of(LOG, "`log.keep_flows_hours`", consequence, &short.map_or(Ok(()), Err));
-            uses_disks = uses_disks || host.keeps_flows_on_disk().await;
-            if uses_disks {
-                outcome = outcome.and(store.save());
-                if let Some(contacts) = host.contacts().await {
-                    let repaired = twins.repair(&contacts).await;
-                    troubles.note_of(
-                        LOG,
-                        "a second disk with earlier events",
-                        "this node has the only copy",
-                        &repaired,
-                    );
-                }
+            outcome = outcome.and(store.save());
+            if let Some(contacts) = host.contacts().await {
+                let repaired = twins.repair(&contacts).await;
+                troubles.note_of(
+                    LOG,
+                    "a second disk with earlier events",
+                    "this node has the only copy",
+                    &repaired,
+                );
             }
             troubles.note_of(
                 LOG,

@@ -138,8 +138,8 @@ mod tests {
 
     #[test]
     fn format_sample() {
-        keel_samples::check("flow-log", |format| match format.runtime >= super::super::ON_DISK_SINCE {
-            true => [
+        keel_samples::check("flow-log", |_| {
+            [
                 keel_samples::bytes("a record", &bytes_of(&[usual()])),
                 keel_samples::message::<Stored>("Stored"),
                 keel_samples::message::<super::super::segment::Header>("Header"),
@@ -147,8 +147,7 @@ mod tests {
                 keel_samples::message::<super::super::requests::Reply>("Reply"),
                 keel_samples::message::<crate::block_log::ReadLines>("ReadLines"),
             ]
-            .concat(),
-            false => String::new(),
+            .concat()
         });
     }
 }

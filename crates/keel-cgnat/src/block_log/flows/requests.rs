@@ -20,7 +20,6 @@ use crate::block_log::requests::{PATIENCE, connect};
 /// So many bytes are copied with one sync.
 const IN_PUT: usize = 1 << 20;
 
-/// From format 16 on.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum FlowRequest {
     Put(Put),

@@ -116,7 +116,7 @@ impl FlowStore {
     }
 
     /// Adds this node's own events behind its `last`, or else in a new segment. Returns where they end.
-    pub(super) fn add(&self, last: Option<Place>, flows: &[OpenedFlow], may_use_disk: bool) -> Place {
+    pub(super) fn add(&self, last: Option<Place>, flows: &[OpenedFlow]) -> Place {
         let (mut records, mut times_ms) = (Vec::new(), [u64::MAX, 0]);
         for flow in flows {
             encode(&mut records, &Stored::of(flow));
@@ -137,7 +137,7 @@ impl FlowStore {
         }
         let name = Name { began_ms: calendar_ms(), lot: rand::random() };
         // The warning comes when it is tried again.
-        if !may_use_disk || self.write((name, 0), header, &records).is_err() {
+        if self.write((name, 0), header, &records).is_err() {
             let mut state = self.state();
             state.segments.insert(name, Segment::new(header, len, false));
             state.memory.insert(name, records);

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use keel_functions::{BlockEvent, OpenedFlow, Plan, Sinks};
@@ -27,7 +26,6 @@ const DAY_S: i64 = 86_400;
 struct View {
     contacts: Arc<Mutex<Option<Contacts>>>,
     confirmed: Arc<Mutex<Vec<FlowEntry>>>,
-    is_upgrading: Arc<AtomicBool>,
 }
 
 impl Host for View {
@@ -56,10 +54,6 @@ impl FlowHost for View {
     fn logs_flows(&self) -> bool {
         false
     }
-
-    async fn keeps_flows_on_disk(&self) -> bool {
-        !self.is_upgrading.load(Ordering::Relaxed)
-    }
 }
 
 /// It answers for the node's present run.
@@ -71,12 +65,9 @@ impl Responder for Server {
         let (admin::Request::Function(request), log) = (request, self.0.lock().unwrap().clone()) else {
             return None;
         };
-        Some(admin::Response::Function(match (request.open::<FlowRequest>(), request.open()) {
-            (Some(it), _) => {
-                Envelope::reply::<FlowRequest>(&it.answer(&log.store).map_err(|it| it.to_string()))
-            }
-            (_, Some(flows)) => Envelope::reply::<KeepFlows>(&log.tails.keep(flows)),
-            _ => Envelope::reply::<Request>(&Response::Stored(Ok(()))),
+        Some(admin::Response::Function(match request.open::<FlowRequest>() {
+            Some(it) => Envelope::reply::<FlowRequest>(&it.answer(&log.store).map_err(|it| it.to_string())),
+            None => Envelope::reply::<Request>(&Response::Stored(Ok(()))),
         }))
     }
 }
@@ -178,8 +169,8 @@ impl Cluster {
         files.prepare().unwrap();
         let store = FlowStore::new(&files, 24);
         store.load().unwrap();
-        let (host, tails, troubles) = Default::default();
-        FlowLog { host, store, tails, credentials: credentials(), troubles }
+        let (host, troubles) = Default::default();
+        FlowLog { host, store, credentials: credentials(), troubles }
     }
 
     fn restart(&mut self, node: usize) {
@@ -454,36 +445,4 @@ async fn a_file_goes_once_the_collector_has_it_and_both_clocks_call_it_old() {
     twin.update(name, |it| it.header.cursor = Cursor { delivered: segment.len, read: segment.len });
     assert_eq!([false, true].map(|is_short| twin.make_room(|| is_short).unwrap()), [false, true]);
     assert_eq!(cluster.counts(), [0, 0]);
-}
-
-#[tokio::test]
-async fn in_format_15_peers_keep_flows_in_memory_and_the_disks_get_them_after_the_upgrade() {
-    let mut cluster = Cluster::new("...").await;
-    let upgrade = |cluster: &Cluster, is_upgrading| {
-        (0..3).for_each(|node| cluster.log(node).host.is_upgrading.store(is_upgrading, Ordering::Relaxed));
-    };
-    let copy = async |cluster: &Cluster, node| {
-        cluster.log(node).tails.copy(&cluster.contacts(node), &credentials()).await
-    };
-    upgrade(&cluster, true);
-    assert_eq!(cluster.report(0, 0..5).await, 0, "they are not delivered");
-    // Each in turn goes, or is cut off, and the next takes its flows over with no collector in reach.
-    for (node, next) in [(0, 1), (1, 2), (2, 0), (0, 1)] {
-        cluster.cut_off(&[]);
-        copy(&cluster, node).await;
-        cluster.cut_off(&[node]);
-        cluster.log(next).tails.look(&cluster.contacts(next));
-        cluster.report(next, []).await;
-    }
-    assert!((0..3).all(|node| !cluster.folder(node).exists()));
-    for node in 0..3 {
-        let collector = cluster.connect(node);
-        collector.expect(0..5).await;
-        assert_eq!(collector.got().len(), 5, "cuts have multiplied them");
-    }
-
-    upgrade(&cluster, false);
-    cluster.cut_off(&[]);
-    cluster.tend(2).await;
-    assert_eq!(cluster.counts(), [5, 0, 5]);
 }

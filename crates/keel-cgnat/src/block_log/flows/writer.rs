@@ -3,9 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result};
-use keel_functions::FlowEvent;
 
-use super::format_15::Tails;
 use super::store::Place;
 use super::twins::Twins;
 use super::{FlowEntry, FlowHost, FlowStore, LOG};
@@ -18,9 +16,7 @@ pub(super) struct Writer<H> {
     host: H,
     store: FlowStore,
     twins: Twins,
-    tails: Tails,
     troubles: Troubles,
-    uses_disks: bool,
     last: Option<Place>,
     /// The batches that are not safe yet, each with where it ends.
     unsafe_batches: Vec<(Place, Vec<FlowEntry>)>,
@@ -29,37 +25,26 @@ pub(super) struct Writer<H> {
 }
 
 impl<H: FlowHost> Writer<H> {
-    pub fn new(host: H, store: FlowStore, twins: Twins, tails: Tails, troubles: Troubles) -> Self {
+    pub fn new(host: H, store: FlowStore, twins: Twins, troubles: Troubles) -> Self {
         let (unsafe_batches, written) = Default::default();
-        Self { host, store, twins, tails, troubles, uses_disks: false, last: None, unsafe_batches, written }
+        Self { host, store, twins, troubles, last: None, unsafe_batches, written }
     }
 
     pub async fn turn(&mut self, mut reported: Vec<FlowEntry>) {
         reported.retain(|&entry| self.written.insert(entry));
-        let orphans = self.tails.take_orphans();
-        if reported.is_empty() && orphans.is_empty() && self.unsafe_batches.is_empty() {
+        if reported.is_empty() && self.unsafe_batches.is_empty() {
             // Any that still lack a second disk are for the repair to warn of.
             return self.note(&Ok(()));
         }
-        self.uses_disks = self.uses_disks || self.host.keeps_flows_on_disk().await;
-        orphans.chunks(AT_ONCE).for_each(|events| self.write(events, Vec::new()));
-        for entries in reported.chunks(AT_ONCE) {
-            self.write(&Vec::from_iter(entries.iter().map(|&(_, event)| event)), entries.to_vec());
-        }
-        if self.uses_disks {
-            self.mirror().await;
-        }
+        reported.chunks(AT_ONCE).for_each(|entries| self.write(entries));
+        self.mirror().await;
         self.confirm();
     }
 
-    fn write(&mut self, events: &[FlowEvent], entries: Vec<FlowEntry>) {
-        if !self.uses_disks {
-            self.tails.add(events);
-        }
-        let end =
-            self.store.add(self.last, &Vec::from_iter(events.iter().map(FlowEvent::flow)), self.uses_disks);
+    fn write(&mut self, entries: &[FlowEntry]) {
+        let end = self.store.add(self.last, &Vec::from_iter(entries.iter().map(|(_, event)| event.flow())));
         self.last = Some(end);
-        self.unsafe_batches.push((end, entries));
+        self.unsafe_batches.push((end, entries.to_vec()));
     }
 
     async fn mirror(&mut self) {

@@ -32,8 +32,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// For the routers to follow a withdrawal, unless the hold itself is shorter.
 const REST: Duration = Duration::from_secs(60);
-/// A node of an earlier format would give out an address that is blackholed.
-const FIRST_FORMAT: u8 = 16;
 /// That of RFC 7999.
 const COMMUNITY: &str = "(65535, 666)";
 
@@ -104,14 +102,10 @@ impl Defence {
                     continue;
                 }
             }
-            let Some(format) = self.node.format().await else { continue };
             let (now, blackholes) = (Instant::now(), &mut self.board.state().blackholes);
             let hold = Hold { address, left: settings.hold(), rest: settings.hold().min(REST) };
             match plan.check_may_avoid(address, &blackholes.avoided()) {
                 Err(why) => kept.entry(why).or_default().push(address),
-                _ if format.runtime < FIRST_FORMAT => {
-                    kept.entry("the upgrade is not finished").or_default().push(address)
-                }
                 // While the routers still deliver the flood, the hold goes on.
                 _ if blackholes
                     .list(now)

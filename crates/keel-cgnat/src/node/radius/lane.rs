@@ -16,7 +16,7 @@ use twox_hash::XxHash3_64;
 use super::board::{Board, Outcome};
 use super::owners::Owners;
 use crate::admin::{Notice, Notices};
-use crate::block_log::{FlowHost, Keeper, Report, Status};
+use crate::block_log::{Host, Keeper, Report, Status};
 
 /// Messages in one batch.
 const BATCH: usize = 4096;
@@ -41,7 +41,7 @@ pub(super) struct Lane<H> {
     pub board: Board,
 }
 
-impl<H: FlowHost> Lane<H> {
+impl<H: Host> Lane<H> {
     pub async fn run(mut self, mut queue: Receiver<Pending>, socket: &UdpSocket) {
         while let Some(first) = queue.recv().await {
             sleep(GATHER).await;
@@ -63,10 +63,6 @@ impl<H: FlowHost> Lane<H> {
     /// Leaves those in the `batch` that may be answered.
     async fn settle(&mut self, batch: &mut Vec<Pending>) -> Result<()> {
         let (messages, plan) = (std::mem::take(batch), self.host.plan());
-        ensure!(
-            self.host.keeps_flows_on_disk().await,
-            "the cluster's format has no accounts; run `keel upgrade finish`"
-        );
         ensure!(
             plan.sessions_per_shard() > 0,
             "the policy has no `subscribers.max_sessions`; run `keel apply`"

@@ -22,7 +22,7 @@ use self::lane::{Lane, Pending};
 use self::message::{Fault, LONGEST, Request};
 pub(super) use self::owners::Owners;
 pub(super) use self::sessions::{Sessions, store as store_sessions};
-use crate::block_log::{Files, FlowHost, Keeper, Report, Status, runtime, timestamp};
+use crate::block_log::{Files, Host, Keeper, Report, Status, runtime, timestamp};
 use crate::config::{Config, Radius};
 use crate::process::{calendar_ms, spawn};
 
@@ -50,7 +50,7 @@ pub(super) fn start(
     config: &Config,
     settings: &Radius,
     files: &Files,
-    host: impl FlowHost,
+    host: impl Host,
     owners: &Owners,
 ) -> Result<Board> {
     let client = |it: &crate::config::RadiusClient| {
@@ -98,7 +98,7 @@ pub fn rehearse(plan: &Plan, datagram: &[u8], now_ms: u64) -> Vec<(SubscriberNam
     notices.map(|it| (it.subscriber, it.report)).collect()
 }
 
-impl<H: FlowHost> Server<H> {
+impl<H: Host> Server<H> {
     async fn run(&self, socket: &UdpSocket) {
         let mut buffer = [0; LONGEST];
         loop {

@@ -84,29 +84,3 @@ fn a_flow_that_an_interrupted_rejudge_has_left_is_forbidden_and_its_port_gets_no
     assert_eq!(rig.rejudge(), 1);
     assert_ne!(rig.outbound(&by_nat64(host)).unwrap(), external);
 }
-
-/// Both rigs draw the same ports. So the second's flow fits into the first's block, where 0.2.0 would have put it.
-#[test]
-fn an_upgrade_ends_the_flows_in_a_block_that_is_logged_for_another_length() {
-    let [mut rig, mut other] = [64, 56].map(|length| Rig::<Wide>::in_layout(1, &with_length(length, "")));
-    let old = rig.outbound(&by_nat64(home(7, 0, 1))).unwrap();
-    let [_, new] = [1, 2].map(|port| other.outbound(&by_nat64(home(7, 1, port))).unwrap());
-    let record = other.records().into_iter().find(|it| it.is_flow() && it.external() == new.into()).unwrap();
-    rig.apply(&without_prefix(""));
-    rig.rejudge();
-    let plan = rig.apply(&with_length(56, ""));
-    assert_eq!(plan.block_around(old.port()), plan.block_around(new.port()));
-    deliver(&mut rig, Sinks::DISK);
-    rig.pair.transact(keel_state::ShardId(0), |_, state| assert!(state.insert(&record).is_some()));
-    let sound = rig.outbound(&by_nat64(home(8, 1, 2))).unwrap();
-    deliver(&mut rig, Sinks::DISK);
-    rig.pair.finish_upgrade();
-    rig.wait(1.0);
-    assert_eq!(rig.live_flows(), 1);
-    let lets_in =
-        [new, sound].map(|it| rig.send(keel_state::Side::Outside, &wire::udp(wire::SERVER, it)).is_ok());
-    assert_eq!(lets_in, [false, true]);
-    rig.wait(121.0);
-    let is_used = rig.outbound(&by_nat64(home(7, 1, 2))) == Ok(new);
-    assert!(!is_used || !deliver(&mut rig, Sinks::DISK).is_empty(), "the log names only the old prefix");
-}

@@ -118,7 +118,7 @@ impl Attendant {
         Some(())
     }
 
-    /// A member that was let start just as a guard of format 15 founded a new etcd would wait for a leader for ever.
+    /// A member that was let start just as a new etcd took the place of its own would wait for a leader for ever.
     /// Ended, it comes back as a guard.
     async fn end_if_superseded(self: Arc<Self>, member: Pid) {
         loop {

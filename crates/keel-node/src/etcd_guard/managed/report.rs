@@ -28,7 +28,7 @@ pub(super) struct Report {
     /// The server to which a guard of format 15 has left this log, for a new etcd. If that is its own, this is only a claim.
     #[serde(default)]
     pub heir: Option<Ipv4Addr>,
-    /// Never set, so that a guard of format 15 founds no new etcd beside this one.
+    /// Format 16 has it. It is never set or read.
     #[serde(default)]
     pub heeds_heirs: bool,
     pub activity: Activity,
@@ -55,7 +55,7 @@ pub(super) enum Activity {
         can_join: bool,
         /// It cannot come back until it has been removed.
         wants_new_seat: bool,
-        /// Only a guard of format 15 tells this, or asks for it.
+        /// Format 16 has it. It is never set or read.
         node: Option<EndedRun>,
     },
     Runs {

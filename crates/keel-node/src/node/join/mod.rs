@@ -36,8 +36,7 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
             continue;
         }
         let Some(text) = &stored.policy else {
-            let format = stored.formats.map_or(config.plan.formats().oldest, |formats| formats.newest);
-            let first = config.plan.policy_to_found(stored.spec.as_ref().map(|spec| &spec.settings), format);
+            let first = config.plan.policy_to_found(stored.spec.as_ref().map(|spec| &spec.settings));
             if first != *config.plan.policy() {
                 config.plan = config.plan.with_policy(&first)?;
             }

@@ -1,9 +1,7 @@
 //! NAT64 counts the packets from one external address to one server, whichever node owns the shard.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::net::Ipv4Addr;
-
-use keel_state::ShardId;
 
 use super::{Judge, VersionId};
 use crate::scene::Scene;
@@ -16,8 +14,6 @@ const LONGEST_STEP: u16 = 8192;
 pub struct Identifications {
     /// By era, source, destination and whether it is TCP: each that has left, with the version that its packet wrote.
     used: HashMap<(u32, [Ipv4Addr; 2], bool), Vec<Use>>,
-    /// Shards that have had no room for the record of counters, as only format 15 can. Each of their owners may count alone.
-    pub crowded: HashSet<ShardId>,
 }
 
 type Use = (u16, VersionId);
@@ -26,14 +22,14 @@ impl Judge {
     /// For a packet to which NAT64 has given its identification.
     pub(super) fn check_identification(&mut self, id: VersionId, bytes: &[u8], scene: &Scene<'_>) -> Verdict {
         let (version, number) = (&self.versions[id], u16::from_be_bytes([bytes[4], bytes[5]]));
-        let (flow, Identifications { used, crowded }) = (version.flow, &mut self.identifications);
+        let (flow, Identifications { used }) = (version.flow, &mut self.identifications);
         let used =
             used.entry((version.era, [*flow.external.ip(), *flow.remote.ip()], flow.is_tcp())).or_default();
         // The record lasts for a UDP timeout, but is not written for every packet.
         let may_have_expired = |&(_, last): &Use| {
             version.at.abs_diff(self.versions[last].at) + scene.timeline.jumped() > self.timeouts.udp / 3
         };
-        if crowded.contains(&version.shard) || used.last().is_some_and(may_have_expired) {
+        if used.last().is_some_and(may_have_expired) {
             used.clear();
         }
         let is_far =

@@ -203,10 +203,6 @@ impl Judge {
                     }
                 }
             }
-            Deed::Filled(shard) => {
-                self.identifications.crowded.insert(shard);
-                Ok(())
-            }
             Deed::Marked { before, after } => {
                 scene.coverage.reach(Situation::DormantFlowMarked);
                 self.note_mark(&before, &after);
