@@ -125,7 +125,7 @@ impl<'a> Seat<'a> {
         let holding = occupancy.holding_for(nat, pool, subscriber, fixed);
         let (place, address) = match (holding, fixed) {
             (Some(holding), _) => (holding.address(), occupancy.address_at(nat, holding.address())),
-            (None, Some(address)) => (occupancy.place_of(address), address),
+            (None, Some(address)) => (occupancy.place_of(nat, address)?, address),
             (None, None) => first_address(nat, pool, shard, occupancy, subscriber)?,
         };
         Some(Self { address, place, holding })

@@ -61,8 +61,11 @@ async fn with_port<L: Layout>(node: &Handle, worker: usize, port: ForwardedPort)
         let open =
             engine.standings().filter(|it| matches!(it.standing, Standing::Owner { resting: false, .. }));
         for (shard, store) in open.filter_map(|it| Some((it.shard, engine.store(it.shard)?))) {
-            let forwards = engine.function().plan().forwards_in(shard).iter();
-            found.extend(forwards.filter(|it| store.derived().port_of(it) == port).map(|&it| (shard, it)));
+            let plan = engine.function().plan();
+            let forwards = plan.forwards_in(shard).iter();
+            found.extend(
+                forwards.filter(|it| store.derived().port_of(plan, it) == port).map(|&it| (shard, it)),
+            );
         }
         found
     };

@@ -25,6 +25,8 @@ pub(super) async fn explain<L: Layout>(
     };
     let seed = rand::random();
     let rehearse = move |engine: &mut Engine<Middlebox<L>>, now| {
+        // This worker may have another policy by now. The command then asks again.
+        engine.function().steer(side, &packet).ok().filter(|&it| it == shard)?;
         engine.rehearse(now, shard, &packet, |function, state| {
             function.explain(state, side, looped, &packet, seed)
         })

@@ -25,7 +25,7 @@ pub struct Explanation {
     pub forward: Option<ForwardVerdict>,
     /// Present if the firewall is asked whether it may open a flow.
     pub firewall: Option<FirewallVerdict>,
-    /// Present if its subscriber is known.
+    /// Present if its subscriber is known, and is still in this shard.
     pub room: Option<Room>,
     /// How it ends.
     pub outcome: Outcome,
@@ -231,7 +231,7 @@ impl<L: Layout> Middlebox<L> {
         });
         let local = (side == Side::Inside || nat.is_none()).then(|| flow::local_and_remote(side, &headers).0);
         let inside = live.map(|flow| flow.inside()).or(invited_by).or(local);
-        let room = inside.map(|end| self.room(state, end));
+        let room = inside.and_then(|end| self.room(state, end));
         let is_untracked = self.passes_untracked(state, side, &headers);
 
         // A stand-in, so that this one's counters, allowances and random numbers stay as they are.
@@ -290,8 +290,12 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
-    pub(super) fn room(&self, state: &State<'_, L>, inside: L::End) -> Room {
+    /// `None` if the subscriber is in another shard.
+    pub(super) fn room(&self, state: &State<'_, L>, inside: L::End) -> Option<Room> {
         let (occupancy, subscriber) = (state.derived(), self.plan.subscriber_at(inside));
+        if !self.serves(state, subscriber) {
+            return None;
+        }
         let (class, holding) = (self.plan.class_of(subscriber), occupancy.holding_of(&self.plan, subscriber));
         let translation = class.translation.filter(|_| {
             subscriber.ipv4().is_some()
@@ -310,7 +314,7 @@ impl<L: Layout> Middlebox<L> {
         };
         let ((own, records), limits) = (occupancy.own_flows_and_records(subscriber), &class.quotas);
         let records = records.unwrap_or(0);
-        Room {
+        Some(Room {
             subscriber: match subscriber.ipv4() {
                 Some(address) => address.to_string(),
                 None => Realm::written(self.plan.prefix_around(inside.address())),
@@ -342,7 +346,7 @@ impl<L: Layout> Middlebox<L> {
             records,
             free_records: self.free_for_flows(state),
             reserve_record_limit: self.plan.limits.table_reserve.limit(self.free_beside_backlog(state)),
-        }
+        })
     }
 }
 

@@ -55,7 +55,7 @@ impl<L: Layout> Middlebox<L> {
         end: SocketAddrV4,
     ) -> Option<Forward> {
         let listed = self.plan.nat.as_ref()?.reserved.forward_at(side, protocol, end);
-        let usable = listed.filter(|it| state.derived().port_of(it) != ForwardedPort::Taken);
+        let usable = listed.filter(|it| state.derived().port_of(&self.plan, it) != ForwardedPort::Taken);
         usable.or_else(|| self.lease_at(state, side, protocol, end))
     }
 

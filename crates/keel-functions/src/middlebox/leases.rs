@@ -45,7 +45,7 @@ impl<L: Layout> Middlebox<L> {
         if let Some(forward @ Forward { external, .. }) =
             nat.reserved.forward_at(Side::Inside, wish.protocol, inside)
         {
-            return match state.derived().port_of(&forward) {
+            return match state.derived().port_of(&self.plan, &forward) {
                 _ if lifetime_s == 0 => Err(Failure::NotAuthorized),
                 ForwardedPort::Taken => Err(Failure::NoResources),
                 _ => will_do(external).map(|()| Granted { external, lifetime_s }),
@@ -130,7 +130,8 @@ impl<L: Layout> Middlebox<L> {
         let suggested = suggested.filter(|&it| {
             self.may_have(state, subscriber, it)
                 && (takes_block || !occupancy.is_block_free(it))
-                && occupancy.port_of(&Forward::new(wish.protocol, it, inside)) != ForwardedPort::Taken
+                && occupancy.port_of(&self.plan, &Forward::new(wish.protocol, it, inside))
+                    != ForwardedPort::Taken
         });
         Ok(suggested.map_or(drawn.map(|(external, _)| external), Ok)?)
     }

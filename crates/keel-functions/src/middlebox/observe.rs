@@ -17,10 +17,10 @@ impl<L: Layout> Middlebox<L> {
         self.drop_counter = DropCounter::new();
     }
 
-    /// How the subscriber with this address stands against its limits, and its recent drops. `state` must be its shard's.
+    /// How the subscriber with this address stands against its limits, and its recent drops. `None` unless `state` is its shard's.
     pub fn account_of(&self, state: &State<'_, L>, address: IpAddr) -> Option<(Room, Vec<Drops>)> {
         let end = L::End::of(SocketAddr::new(address, 0))?;
-        Some((self.room(state, end), self.recent_drops.of(self.calendar_s(), self.plan.subscriber_at(end))))
+        Some((self.room(state, end)?, self.recent_drops.of(self.calendar_s(), self.plan.subscriber_at(end))))
     }
 
     /// How many packets each of its [policy's rules](crate::Policy::rules) has decided.

@@ -10,7 +10,7 @@ use super::Middlebox;
 use super::ports::Grant;
 use crate::flow::{self, Port};
 use crate::rate_limiter::Metered;
-use crate::{DropReason, Flow, Layout, State, SubscriberName, mapping};
+use crate::{DropReason, Flow, Layout, State, SubscriberId, SubscriberName, mapping};
 
 /// Where the record of a flow goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -162,6 +162,31 @@ impl<L: Layout> Middlebox<L> {
     pub(super) fn inviter(&self, state: &mut State<'_, L>, headers: &Headers<L::End>) -> Option<L::End> {
         mapping::inviter(self, state, headers)
             .or_else(|| Some(self.usable_forward(state, Side::Outside, headers)?.inside.into()))
+            .filter(|&inside| self.serves(state, self.plan.subscriber_at(inside)))
+    }
+
+    /// Whether the shard may open a flow for a subscriber, or answer for it. It may not for one that the policy has put elsewhere.
+    ///
+    /// Steering has seen to that for a packet that names its subscriber. So only two ways lead to any other: a port's
+    /// [`inviter`](Self::inviter), and a flow that is [opened again](Self::admit_again).
+    #[inline]
+    pub(super) fn serves(&self, state: &State<'_, L>, subscriber: SubscriberId) -> bool {
+        !self.plan.has_elsewhere(subscriber, state.shard())
+    }
+
+    /// Whether a SYN from `side` may open a new connection on the ends of a live `flow`, if there is room.
+    #[inline(never)]
+    pub(super) fn admit_again(
+        &self,
+        state: &State<'_, L>,
+        side: Side,
+        syn: &Headers<L::End>,
+        flow: &Flow<L>,
+    ) -> Result<(), DropReason> {
+        if !self.serves(state, flow.subscriber()) {
+            return Err(DropReason::NoFlow);
+        }
+        self.admit(side, syn, self.inviter_on(state, flow))
     }
 
     /// Whether a packet may open a flow, if there is room. One from outside has an `inviter` if the NAT's filtering lets it in to that end.

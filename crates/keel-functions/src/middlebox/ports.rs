@@ -127,15 +127,12 @@ impl<L: Layout> Middlebox<L> {
     ) -> bool {
         let (occupancy, external) = (state.derived(), record.as_ipv4().external());
         let is_of_kind = record.is_flow() || SharedPort::of(*record).filtering() == translation.filtering;
+        let Some(nat) = self.plan.nat.as_ref() else { return false };
         is_of_kind
-            && self
-                .plan
-                .nat
-                .as_ref()
-                .is_some_and(|nat| !nat.is_kept_from(record.subscriber().ipv4(), external))
-            && occupancy
-                .holding_of(&self.plan, record.subscriber())
-                .is_some_and(|holding| holding.is_on(occupancy.place_of(*external.ip())))
+            && !nat.is_kept_from(record.subscriber().ipv4(), external)
+            && (occupancy.holding_of(&self.plan, record.subscriber()))
+                .zip(occupancy.place_of(nat, *external.ip()))
+                .is_some_and(|(holding, place)| holding.is_on(place))
     }
 
     /// A new `flow` that inherits nothing, with the external end that it was granted. If that is a port, there is room for its record.

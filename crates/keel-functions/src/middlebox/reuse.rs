@@ -47,7 +47,7 @@ impl<L: Layout> Middlebox<L> {
         headers: &Headers<L::End>,
     ) -> Result<Sequel, DropReason> {
         let Transport::Tcp(segment) = &headers.transport else { return Ok(Sequel::GoesOn) };
-        let is_admitted = |flow: &Flow<L>| self.admit(side, headers, self.inviter_on(state, flow)).is_ok();
+        let is_admitted = |flow: &Flow<L>| self.admit_again(state, side, headers, flow).is_ok();
         let in_time = |flow: &Flow<L>| {
             side == Side::Inside
                 || (-ANSWER_WITHIN_MS..=ANSWER_WITHIN_MS).contains(&self.plan.idle_ms(state.now(), flow))
@@ -148,7 +148,7 @@ impl<L: Layout> Middlebox<L> {
             Side::Inside => (old.inside(), old.remote()),
             Side::Outside => (old.remote(), old.external()),
         };
-        self.admit(opener, &syn, self.inviter_on(state, old))?;
+        self.admit_again(state, opener, &syn, old)?;
         self.check_policy()?;
         if !self.may_inherit(state, opener, &syn, old) {
             return Err(DropReason::NoFlow);

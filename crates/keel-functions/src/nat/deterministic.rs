@@ -19,7 +19,7 @@ pub(super) fn choose(
     random: &mut impl Rng,
 ) -> Result<(SocketAddrV4, bool), DropReason> {
     let (address, ports, range) = (own.address(), occupancy.ports(), nat.blocks_within(own.ports()));
-    let (place, free) = (occupancy.place_of(address), ports.free_blocks());
+    let (place, free) = (occupancy.place_of(nat, address).ok_or(DropReason::PoolFull)?, ports.free_blocks());
     let holding = occupancy.holding_for(nat, translation.pool, own.subscriber.into(), Some(address));
     let with_room = || holding.into_iter().flat_map(|it| ports.blocks_with_room(it, protocol));
     let may_use = |&block: &u16| may_use(nat, own, block);
@@ -30,7 +30,7 @@ pub(super) fn choose(
     let (block, is_new) = match chosen {
         Some(chosen) => chosen,
         None => {
-            if overflow_left(nat, translation, occupancy, own, protocol) == 0 {
+            if overflow_left(nat, translation, occupancy, (own, place), protocol) == 0 {
                 return Err(DropReason::Quota);
             }
             (
@@ -46,10 +46,11 @@ pub(super) fn choose(
 
 /// How many more blocks [`choose`] would give that subscriber.
 pub(crate) fn free_blocks(nat: &NatPlan, translation: Translation, occupancy: &Occupancy, own: Run) -> usize {
-    let (place, free) = (occupancy.place_of(own.address()), occupancy.ports().free_blocks());
+    let Some(place) = occupancy.place_of(nat, own.address()) else { return 0 };
+    let free = occupancy.ports().free_blocks();
     let free_among =
         |blocks: Range<u16>| blocks.filter(|&it| free.is_free(place, it) && may_use(nat, own, it)).count();
-    let left = overflow_left(nat, translation, occupancy, own, Protocol::Udp);
+    let left = overflow_left(nat, translation, occupancy, (own, place), Protocol::Udp);
     free_among(nat.blocks_within(own.ports())) + gaps(nat, own).map(free_among).sum::<usize>().min(left)
 }
 
@@ -67,14 +68,14 @@ fn overflow_left(
     nat: &NatPlan,
     Translation { pool, block_limit, .. }: Translation,
     occupancy: &Occupancy,
-    own: Run,
+    (own, place): (Run, usize),
     protocol: Protocol,
 ) -> usize {
     let (ports, range) = (occupancy.ports(), nat.blocks_within(own.ports()));
     let holding = occupancy.holding_for(nat, pool, own.subscriber.into(), Some(own.address()));
     let with_room = holding.into_iter().flat_map(|it| ports.blocks_with_room(it, protocol));
     let unusable = with_room.filter(|it| !range.contains(it) && !may_use(nat, own, *it)).count();
-    let in_range = ports.free_blocks().count_taken_among(occupancy.place_of(own.address()), range);
+    let in_range = ports.free_blocks().count_taken_among(place, range);
     usize::from(block_limit)
         .saturating_sub(holding.map_or(0, |it| it.blocks()).saturating_sub(in_range + unusable))
 }

@@ -8,7 +8,7 @@ use keel_state::Side;
 
 use super::Occupancy;
 use crate::mapping::ForwardRecord;
-use crate::{Flow, Forward, Layout, SubscriberId};
+use crate::{Flow, Forward, Layout, Plan, SubscriberId};
 
 #[derive(Default)]
 pub(super) struct Forwarded {
@@ -73,13 +73,20 @@ impl Forwarded {
 }
 
 impl Occupancy {
-    /// For one of [the shard's](crate::Plan::forwards_in).
-    pub fn port_of(&self, &Forward { protocol, external, inside, .. }: &Forward) -> ForwardedPort {
+    /// For one of [the shard's](Plan::forwards_in). That of any other is taken.
+    pub fn port_of(
+        &self,
+        plan: &Plan,
+        &Forward { protocol, external, inside, .. }: &Forward,
+    ) -> ForwardedPort {
+        let Some(place) = plan.nat.as_ref().and_then(|nat| self.place_of(nat, *external.ip())) else {
+            return ForwardedPort::Taken;
+        };
         let holders = &self.forwarded.holders;
         let is_free = match holders.get(&(external, protocol as u8)) {
             Some(&(holder, false)) if holder == inside => return ForwardedPort::Held,
             Some(&(holder, _)) => holder == inside,
-            None => match self.ports.spot(self.place_of(*external.ip()), protocol, external.port()) {
+            None => match self.ports.spot(place, protocol, external.port()) {
                 Some(spot) => self.ports.is_free_for(self.holdings_of((*inside.ip()).into()), protocol, spot),
                 None => holders
                     .range((external, 0)..=(external, u8::MAX))

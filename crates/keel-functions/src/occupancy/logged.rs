@@ -42,8 +42,8 @@ impl Occupancy {
 
     /// The first and the last port of each block that is held, and has any port of a run.
     pub(crate) fn held_in(&self, nat: &NatPlan, run: Run) -> impl Iterator<Item = [u16; 2]> {
-        let blocks =
-            self.ports.free_blocks().taken_among(self.place_of(run.address()), blocks_touching(nat, run));
+        let taken_on = move |place| self.ports.free_blocks().taken_among(place, blocks_touching(nat, run));
+        let blocks = self.place_if_ours(run.address()).into_iter().flat_map(taken_on);
         let firsts = blocks.map(|block| nat.first_port_of(block)).chain(self.lone_ports_in(run));
         firsts.map(|first| nat.logged_block_around(first))
     }
@@ -57,8 +57,9 @@ impl Occupancy {
     fn held_in_runs(&self) -> usize {
         let Some(nat) = &self.plan.nat else { return 0 };
         let held = |(run, _): (Run, u16)| {
-            let (place, blocks) = (self.place_of(run.address()), nat.blocks_within(run.ports()));
-            self.ports.free_blocks().count_taken_among(place, blocks) + self.lone_ports_in(run).count()
+            let taken_on =
+                |place| self.ports.free_blocks().count_taken_among(place, nat.blocks_within(run.ports()));
+            self.place_if_ours(run.address()).map_or(0, taken_on) + self.lone_ports_in(run).count()
         };
         self.runs.iter().map(held).sum()
     }

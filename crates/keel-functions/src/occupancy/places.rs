@@ -1,15 +1,59 @@
-//! Finds the place of nearly any of the addresses that a shard was founded with in one look. The plan would take several.
+//! The *place* of an address: the number by which a shard's [`Ports`](super::Ports) know it.
+//!
+//! The policy may name any address for a subscriber, so an address may have no place. Only one that a stored record has is sure to.
 
 use std::net::Ipv4Addr;
 
 use keel_state::ShardId;
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
-use crate::Plan;
+use super::Occupancy;
+use crate::plan::NatPlan;
+use crate::{Flow, Layout, Plan};
 
 /// With so many entries for each address, few share one. Of two that do, only the later is found.
 const ENTRIES_FOR_ADDRESS: usize = 4;
 
+impl Occupancy {
+    /// `None` if the address is another shard's. One that no record has had yet would get the next place.
+    #[inline]
+    pub(crate) fn place_of(&self, nat: &NatPlan, address: Ipv4Addr) -> Option<usize> {
+        let is_ours =
+            |&place: &usize| place < self.founding_addresses() || nat.is_added_to(self.shard, address);
+        self.place_if_ours(address).filter(is_ours)
+    }
+
+    /// For a translated record of this table. It would have [contradicted](keel_state::Derived::is_contradicted) the others, were its
+    /// address another shard's.
+    #[inline(always)]
+    pub(crate) fn place_of_record<L: Layout>(&self, record: &Flow<L>) -> usize {
+        let address = *record.as_ipv4().external().ip();
+        self.place_if_ours(address)
+            .unwrap_or_else(|| panic!("a record has {address}, which is another shard's"))
+    }
+
+    /// It takes any address that was added for the shard's, since a backup need not have heard of it.
+    #[inline(always)]
+    pub(super) fn place_if_ours(&self, address: Ipv4Addr) -> Option<usize> {
+        self.places.get(address).or_else(|| self.place_by_plan(address))
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn place_by_plan(&self, address: Ipv4Addr) -> Option<usize> {
+        match self.plan.nat.as_ref().and_then(|nat| nat.pool.number_of(address)) {
+            Some(number) => {
+                self.addresses.contains(&number).then(|| (number - self.addresses.start) as usize)
+            }
+            None => {
+                let later = self.places_of_added.get(&address).copied().unwrap_or(self.added.len());
+                Some(self.founding_addresses().strict_add(later))
+            }
+        }
+    }
+}
+
+/// Finds the place of nearly any of the addresses that a shard was founded with in one look. The plan would take several.
 pub(super) struct Places(Vec<Entry>);
 
 #[derive(Clone, Copy, FromBytes, IntoBytes)]

@@ -106,9 +106,10 @@ impl Occupancy {
             nat.pools.names().map(move |(pool, name)| {
                 let offered = self.places_in_use(nat, pool, shard).map(of_address);
                 // Those who are on a retired address stay, so its blocks are still their limit.
-                let draining = self.draining(nat, shard).filter(|&address| nat.pools.of(address) == pool);
-                let draining = draining.map(|address| PoolUsage {
-                    fullest_address: of_address((self.place_of(address), address)).fullest_address,
+                let draining =
+                    self.draining(nat, shard).filter(|&(_, address)| nat.pools.of(address) == pool);
+                let draining = draining.map(|it| PoolUsage {
+                    fullest_address: of_address(it).fullest_address,
                     ..PoolUsage::default()
                 });
                 (name, offered.chain(draining).fold(PoolUsage::default(), Add::add))
@@ -116,10 +117,12 @@ impl Occupancy {
         })
     }
 
-    fn draining(&self, nat: &NatPlan, shard: ShardId) -> impl Iterator<Item = Ipv4Addr> {
+    /// Each address comes after its place.
+    fn draining(&self, nat: &NatPlan, shard: ShardId) -> impl Iterator<Item = (usize, Ipv4Addr)> {
         let founding = (0..self.founding_addresses()).map(|place| self.address_at(nat, place));
         (founding.chain(nat.added_to(shard).iter().copied()))
             .filter(|&address| nat.is_retired(address) && !nat.is_released(address))
+            .filter_map(|address| Some((self.place_of(nat, address)?, address)))
     }
 
     /// Those of the shard's [draining](Plan::draining) addresses on which no port is in use or rests.
@@ -127,7 +130,7 @@ impl Occupancy {
         let Some(nat) = &plan.nat else { return Vec::new() };
         let free = self.ports.free_blocks();
         let mut vacated: Vec<_> = (self.draining(nat, shard))
-            .filter(|&address| free.count(self.place_of(address)) == free.per_address())
+            .filter_map(|(place, address)| (free.count(place) == free.per_address()).then_some(address))
             .filter(|&address| !self.forwarded.has_lone_port_on(address))
             .collect();
         vacated.sort_unstable();

@@ -208,6 +208,10 @@ impl NatPlan {
         &self.added_to[shard.index()]
     }
 
+    pub fn is_added_to(&self, shard: ShardId, address: Ipv4Addr) -> bool {
+        self.added.get(address) == Some(shard)
+    }
+
     /// The shard of an address that the cluster has, or ever had.
     #[inline]
     pub(super) fn shard_of(&self, sharding: &Sharding, address: Ipv4Addr) -> Option<ShardId> {

@@ -26,6 +26,7 @@ mod ipv6;
 mod limits;
 mod log_switch;
 mod mappings;
+mod moved;
 mod nat64;
 mod notices;
 mod one_to_one;

@@ -167,15 +167,22 @@ impl<L: Layout> Rig<L> {
 
     /// Ends what the owner's policy forbids, as `keel apply --rejudge` would, and returns the number that it would show.
     pub fn rejudge(&mut self) -> usize {
+        self.rejudge_amid(|_, _| {})
+    }
+
+    /// The same in pages of one record. `before_page` is given those of a shard that are yet to be judged.
+    pub fn rejudge_amid(&mut self, mut before_page: impl FnMut(&mut Self, &[Flow<L>])) -> usize {
         let (plan, mut ended) = (self.pair.owner().function().plan().clone(), 0);
         for shard in (0..self.shards).map(ShardId) {
             let store = self.pair.owner().store(shard).unwrap();
             let listed =
                 Vec::from_iter(store.records_from(Slot(0)).map(|(_, it)| store.derived().listed(it)));
-            let is_chosen = |it: &&Flow<L>| {
+            let is_chosen = |it: &Flow<L>| {
                 it.is_flow() && it.has_former() || (it.is_flow() || it.is_lease()) && plan.forbids(shard, it)
             };
-            for flow in listed.iter().filter(is_chosen) {
+            let chosen = Vec::from_iter(listed.into_iter().filter(is_chosen));
+            for (at, flow) in chosen.iter().enumerate() {
+                before_page(self, &chosen[at..]);
                 self.pair
                     .transact(shard, |it, state| ended += usize::from(it.end_forbidden(state, &plan, flow)));
             }

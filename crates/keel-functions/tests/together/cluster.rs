@@ -188,7 +188,7 @@ impl Cluster {
         let plan = self.plan();
         for shard in self.shards() {
             for forward in plan.forwards_in(shard) {
-                if self.table(shard).derived().port_of(forward) == ForwardedPort::Free {
+                if self.table(shard).derived().port_of(&plan, forward) == ForwardedPort::Free {
                     self.rig.pair.transact(shard, |function, state| _ = function.take_up(state, forward));
                 }
             }

@@ -12,6 +12,7 @@ mod draft;
 #[path = "../middlebox/ipv6/packets.rs"]
 mod ipv6;
 mod judge;
+mod meanwhile;
 mod packet;
 #[allow(dead_code)]
 #[path = "../middlebox/rig.rs"]
@@ -52,6 +53,7 @@ const OCCASIONS: &[&str] = &[
     "a lease",
     "a run is Released",
     "a subscriber follows its address",
+    "a moving subscriber is called",
     "a Stop ends flows",
     "a Start ends flows",
     "a repeated Stop",

@@ -17,7 +17,7 @@ use crate::judge::{Fate, Flow, Judge, Port, State};
 use crate::packet::{Packet, Segment, Step, embedded, has_ports, is_tunnel};
 use crate::rig::settings;
 use crate::terms::{Ends, Terms};
-use crate::wire;
+use crate::{meanwhile, wire};
 
 const ACTIONS: usize = 500;
 /// Groups of hosts that can get in each other's way, each host after its realm or the end of its softwire.
@@ -567,7 +567,11 @@ impl Story {
         self.judge.apply(Terms::new(settings));
         self.tend_log();
         if needs_rejudge || self.random.random_bool(0.2) {
-            let (ended, forbidden) = (self.cluster.rig.rejudge(), self.judge.rejudge(&moved));
+            let (ended, was_called) = meanwhile::rejudge(&mut self.cluster.rig, &moved);
+            if was_called {
+                self.note("a moving subscriber is called");
+            }
+            let forbidden = self.judge.rejudge(&moved);
             self.note(if forbidden > 0 { "--rejudge ends flows" } else { "--rejudge" });
             self.read_log();
             self.finish_ending();

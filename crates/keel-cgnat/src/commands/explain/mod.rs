@@ -111,7 +111,7 @@ async fn ask_owner(client: &Client, packet: &Packet, probe: Probe) -> Result<Acc
         let request = node.map(|node| (node, Request::Explain(probe.clone())));
         match client.ask_functions(&summary, request).await.pop_first() {
             Some((node, Response::Explain(prospect)))
-                if shard.is_none() || prospect.explanation.is_some() =>
+                if shard != prospect.shard || prospect.explanation.is_some() =>
             {
                 shard = prospect.shard;
                 if let Some(account) = Account::new(packet, *prospect, node, &summary) {
