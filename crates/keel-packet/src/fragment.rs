@@ -1,10 +1,11 @@
 //! Reading, making and joining fragments (RFC 791, section 3.2; RFC 8200, section 4.5).
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::ip::Family;
+use crate::checksum::Sum;
+use crate::ip::{Family, Network};
 use crate::ipv4::{self, DONT_FRAGMENT, Header, MORE_FRAGMENTS, OFFSET};
 use crate::ipv6::{self, Chain, FragmentHeader};
 use crate::{Protocol, Refusal, tcp, udp};
@@ -13,6 +14,8 @@ use crate::{Protocol, Refusal, tcp, udp};
 const UNIT: usize = 8;
 /// These bits of the type of service.
 pub(crate) const ECN: u8 = 0b11;
+/// In the first byte of GRE (RFC 2784, section 2.1).
+const GRE_HAS_CHECKSUM: u8 = 0x80;
 
 /// What the fragments of one datagram have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +29,13 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// What it has in common with the datagrams that it could be mistaken for: those whose identifications come round to its own.
+    /// IPv6's have 32 bits, and do not.
+    #[inline]
+    pub fn series(self) -> Self {
+        Self { identification: if self.source.is_ipv4() { 0 } else { self.identification }, ..self }
+    }
+
     /// Bytes that no other has, to be hashed.
     #[inline]
     pub fn to_bytes(&self) -> [u8; 40] {
@@ -159,6 +169,34 @@ pub fn make_whole(joined: &mut [u8], marks: Marks) -> Result<(), Refusal> {
         }
     });
     Ok(())
+}
+
+/// Whether a packet that was [made whole](make_whole) has a checksum over its payload, and fails it.
+pub fn fails_checksum(packet: &[u8]) -> bool {
+    let Ok(Network::<SocketAddr> { family, ends, protocol: number, payload, .. }) = Network::parse(packet)
+    else {
+        return false;
+    };
+    let Some(protocol) = family.protocol(number) else { return false };
+    let covered = match protocol {
+        Protocol::Tcp | Protocol::Icmp => payload,
+        Protocol::Udp => match udp::Header::parse(payload) {
+            Ok((udp, data)) if udp.checksum != udp::NO_CHECKSUM => {
+                &payload[..size_of::<udp::Header>() + data.len()]
+            }
+            _ => return false,
+        },
+        Protocol::Gre if payload.first().is_some_and(|flags| flags & GRE_HAS_CHECKSUM != 0) => payload,
+        Protocol::Gre | Protocol::Esp | Protocol::SixInFour => return false,
+    };
+    let pseudo_header = match (ipv6::Header::peek(packet), ends) {
+        (Some((ip, _)), _) => ip.pseudo_header(number, covered.len()),
+        (None, [SocketAddr::V4(from), SocketAddr::V4(to)]) if protocol.has_ports() => {
+            ipv4::pseudo_header(*from.ip(), *to.ip(), protocol, covered.len())
+        }
+        _ => Sum::default(),
+    };
+    !(pseudo_header + Sum::of_payload(covered)).is_valid()
 }
 
 /// Gives a `piece`, whose fragment header ends at `end`, its length and its place in the datagram.

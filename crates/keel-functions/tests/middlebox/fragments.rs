@@ -3,13 +3,15 @@
 use std::collections::HashSet;
 use std::net::SocketAddrV4;
 
-use etherparse::Ipv4Header;
+use etherparse::{Ipv4Header, PacketBuilder};
 use keel_functions::DropReason::{self, BadFragment, NoFlow, Rule};
 use keel_state::Side::{self, Inside, Outside};
 use proptest::prelude::*;
 
 use crate::rig::Rig;
-use crate::wire::{CLIENT, SERVER, edit_ip, ends, subscriber, udp_with, with_port};
+use crate::wire::{
+    CLIENT, SERVER, Tcp, edit_ip, ends, ping, subscriber, udp, udp_with, with_data, with_port,
+};
 
 fn piece(packet: &[u8], identification: u16, from: usize, to: usize) -> Vec<u8> {
     edit_ip(&[&packet[..20], &packet[20 + from..20 + to]].concat(), |ip| {
@@ -112,8 +114,12 @@ fn pieces_wait_two_seconds_and_a_flood_pushes_out_only_its_own_side() {
         assert_eq!(pass(&mut rig, Inside, &[piece(&outbound, 0, 1400, 2008)], 1500).is_ok(), arrives);
     }
     rig.outcome(Inside, &piece(&outbound, 1, 0, 1400));
-    (1..20_000)
-        .for_each(|identification| _ = rig.outcome(Outside, &piece(&inbound, identification, 0, 1400)));
+    for identification in 1..20_000u16 {
+        let [high, low] = identification.to_be_bytes();
+        let from =
+            if [1, 19_000].contains(&identification) { SERVER.ip().octets() } else { [193, 0, high, low] };
+        rig.outcome(Outside, &edit_ip(&piece(&inbound, identification, 0, 1400), |ip| ip.source = from));
+    }
     let mut completes = |side, packet, identification| {
         pass(&mut rig, side, &[piece(packet, identification, 1400, 2008)], 1500).is_ok()
     };
@@ -125,6 +131,51 @@ fn pieces_wait_two_seconds_and_a_flood_pushes_out_only_its_own_side() {
         ],
         [true, false, true]
     );
+}
+
+/// Sends the server's pieces, and returns the last byte of each datagram that leaves, with the subscriber that it is for.
+fn delivered(rig: &mut Rig, pieces: &[Vec<u8>]) -> Vec<(u8, u8)> {
+    let left = pieces.iter().flat_map(|piece| rig.outcome(Outside, piece).0);
+    let last = left.filter(|(_, it)| !Ipv4Header::from_slice(it).unwrap().0.more_fragments);
+    last.map(|(_, it)| (it[19], it[it.len() - 1])).collect()
+}
+
+#[test]
+fn an_orphan_is_given_up_once_its_sender_has_sent_its_address_64_more_fragments() {
+    for (others, is_same_sender, is_kept) in [(63, true, true), (64, true, false), (500, false, true)] {
+        let mut rig = Rig::new("");
+        let [mut one, mut other] =
+            [1, 2].map(|n| udp_with(SERVER, rig.open(subscriber(n, 1)).unwrap(), &[n as u8; 2000]));
+        [&mut one, &mut other].into_iter().for_each(|it| it[26..28].fill(0));
+        let between = edit_ip(&one, |ip| ip.source[3] += u8::from(!is_same_sender));
+        rig.outcome(Outside, &piece(&one, 0, 1400, 2008));
+        (1..=others).for_each(|n| _ = rig.outcome(Outside, &piece(&between, n, 0, 1400)));
+        let (rest, due) = match is_kept {
+            true => (vec![piece(&one, 0, 0, 1400)], (1, 1)),
+            false => (vec![piece(&other, 0, 0, 1400), piece(&other, 0, 1400, 2008)], (2, 2)),
+        };
+        assert_eq!(delivered(&mut rig, &rest), [due], "after {others} others");
+    }
+}
+
+#[test]
+fn an_orphan_that_fails_the_checksum_reaches_nobody_and_spoils_no_later_datagram() {
+    type Build = fn(SocketAddrV4, SocketAddrV4, &[u8]) -> Vec<u8>;
+    let segment: Build = |from, to, data| with_data(&Tcp::syn(1).ack(1).between(from, to), data);
+    let answer: Build = |from, to, data| {
+        let (ip, mut packet) = (PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), 64), Vec::new());
+        ip.icmpv4_echo_reply(to.port(), 1).write(&mut packet, data).unwrap();
+        packet
+    };
+    let openers: [fn(_, _) -> _; 3] = [udp, ping, |from, to| Tcp::syn(0).between(from, to)];
+    for (open, build) in openers.into_iter().zip([udp_with, answer, segment]) {
+        let mut rig = Rig::new("");
+        let [one, other] = [1, 2].map(|n| {
+            let external = rig.outbound(&open(subscriber(n, 1), SERVER)).unwrap();
+            pieces(&build(SERVER, external, &[n as u8; 2000]), 1400)
+        });
+        assert_eq!(delivered(&mut rig, &[&one[1..], &other, &one].concat()), [(2, 2), (1, 1)]);
+    }
 }
 
 fn identification_of(rig: &mut Rig, from: SocketAddrV4, to: SocketAddrV4) -> u16 {
