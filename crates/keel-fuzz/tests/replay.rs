@@ -33,6 +33,11 @@ fn nor_any_of_an_accounting_message() {
     mutate_seeds_of("radius");
 }
 
+#[test]
+fn nor_any_of_a_connection() {
+    mutate_seeds_of("tcp");
+}
+
 /// A short search with no coverage to guide it. `KEEL_FUZZ_ROUNDS` makes it longer.
 fn mutate_seeds_of(name: &str) {
     let target = TARGETS.iter().find(|target| target.name == name).unwrap();

@@ -186,6 +186,7 @@ impl<L: Layout> Middlebox<L> {
         if let Transport::Tcp(segment) = &headers.transport
             && (former::may_matter(flow)
                 || flow.tcp.is_second_answer(side, segment)
+                || side == Side::Outside && flow.tcp.is_unproven(segment)
                 || !flow.track_unless_revived(side, segment))
         {
             return false;

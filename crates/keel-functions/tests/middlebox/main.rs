@@ -49,6 +49,7 @@ mod settings;
 mod sharding;
 mod sleep;
 mod taps;
+mod tcp_blind;
 mod tcp_challenges;
 mod tcp_close;
 mod tcp_collisions;

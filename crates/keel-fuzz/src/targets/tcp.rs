@@ -1,13 +1,15 @@
 //! Segments of one connection, from both ends. A segment that is dropped must change nothing, and once the
 //! connection is established none may pass that is far from every number which the two ends have used, but for a SYN and
-//! the empty segments that settle it, or the refusal of another handshake.
+//! the empty segments that settle it, or the refusal of another handshake. In every state, one from outside whose two numbers are both
+//! far carries no data in, and neither prolongs nor ends anything.
 
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use etherparse::{PacketBuilder, TcpHeader, TcpOptionElement};
 use keel_functions::Flow;
 use keel_packet::Headers;
-use keel_state::Side;
+use keel_state::{Record, Side};
 
 use crate::rigs::middlebox::{self, BOTH, CLIENT, FIREWALL, SERVER};
 use crate::script::{padded, script, steps};
@@ -64,6 +66,8 @@ pub fn run(input: &[u8]) {
             _ => (Side::Outside, &mut outside, &mut inside, SERVER, external),
         };
         let (mut header, scale, len) = segment(choice, bytes, sender, receiver);
+        // Any deadline that is set again then differs.
+        pair.advance(Duration::from_millis(2));
         let before = middlebox::records(&pair);
         let established = before.iter().any(is_established);
         let Some(left) = middlebox::send(&mut pair, plan, side, &packet(from, to, &header, len), None) else {
@@ -74,6 +78,14 @@ pub fn run(input: &[u8]) {
         // A SYN passes wherever it lies, so that an end which has restarted can be told (RFC 5961, section 4). While it waits, so
         // may a refusal, a challenge and the RST that answers that. Their numbers do not become the connection's.
         let is_empty = header.rst || len == 0 && !header.fin;
+        let knows_nothing = sender.is_far(header.sequence_number)
+            && (!header.ack || receiver.is_far(header.acknowledgment_number));
+        if side == Side::Outside && !header.syn && knows_nothing {
+            let fates =
+                |records: &[Flow]| Vec::from_iter(records.iter().map(|it| (it.deadline(), it.state_name())));
+            assert!(is_empty, "a blind segment passed with data or a FIN");
+            assert_eq!(fates(&middlebox::records(&pair)), fates(&before), "a blind segment had an effect");
+        }
         if established && !header.syn && sender.is_far(header.sequence_number) {
             // The subscriber may also refuse a handshake that is kept beside the connection. That RST goes by what it acknowledges.
             let is_refusal = side == Side::Inside
@@ -139,7 +151,7 @@ fn packet(from: SocketAddrV4, to: SocketAddrV4, header: &TcpHeader, len: u16) ->
     packet
 }
 
-/// A whole connection, without and with window scaling, and a handshake whose SYN is repeated. Each ends with a segment that must not pass.
+/// A whole connection, without and with window scaling, a SYN with no answer, and one that is repeated. Each ends with a segment that must not pass.
 pub fn seeds() -> Vec<Vec<u8>> {
     let step = |choice, sequence: u32| (choice, [sequence, 0, 0x4000_4000, 7].map(u32::to_le_bytes).concat());
     let connection = |scale| {
@@ -151,7 +163,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let repeated = [(SYN, 0), (SYN | ACK | FROM_OUTSIDE, 0), (SYN, u32::MAX), (ACK, 0), (RST, 1 << 31)];
     let bare = |(choice, sequence): (u8, u32)| (choice, [sequence, 0, 0x4000].map(u32::to_le_bytes).concat());
     let repeated = script(repeated.map(bare));
+    let far = |choice: u8| (choice | FROM_OUTSIDE, [1 << 30, 1 << 30, 0x4000].map(u32::to_le_bytes).concat());
+    let unanswered = script([bare((SYN, 0)), far(ACK), far(RST | ACK), bare((RST, 0)), far(ACK)]);
     vec![
+        [vec![1], unanswered].concat(),
         [vec![0], repeated].concat(),
         [vec![0], connection(0)].concat(),
         [vec![1], connection(SCALE)].concat(),
