@@ -203,11 +203,18 @@ impl Client {
         self.search_files(summary, patience, || parts.clone(), take_part).await
     }
 
-    /// The reports of accounts on every disk that answers. One that does not is as a message that is missing.
-    pub(crate) async fn reports(&self, summary: &Summary, request: &FindReports) -> Found {
+    /// The reports of accounts on every disk that answers. If the cluster `takes_accounts`, those that do not may have its only ones.
+    pub(crate) async fn reports(
+        &self,
+        summary: &Summary,
+        request: &FindReports,
+        takes_accounts: bool,
+    ) -> Found {
         let mut found = Found::default();
         let take = |_, answer: Result<Found, String>| Some(answer.map(|it| found.merge(it)));
-        self.search_files(summary, SEARCH_PATIENCE, || vec![request.clone()], take).await;
+        let silent = self.search_files(summary, SEARCH_PATIENCE, || vec![request.clone()], take).await;
+        found.not_searched.extend(silent);
+        found.has_log |= takes_accounts && !found.is_whole();
         found
     }
 

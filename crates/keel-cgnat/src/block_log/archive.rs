@@ -10,12 +10,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use keel_state::ShardId;
 
+use super::accounts::Sites;
 use super::directory::{Directory, FLOWS, hour_of_folder};
-use super::{Answer, Excerpt, FindReports, Found, Located, Search, Subject, Survey};
+use super::{Answer, Excerpt, FindReports, Found, Holding, Located, Search, Subject, Survey};
 
 /// The files of any number of nodes, of any number of clusters.
 pub struct Archive {
     nodes: Vec<Directory>,
+    sites: Sites,
     /// The folders that have no log, or cannot be read, each with the reason.
     pub not_searched: Vec<String>,
 }
@@ -41,7 +43,11 @@ impl Archive {
                     .push(format!("{} (it is not a node's folder, and holds none)", folder.display()));
             }
         }
-        Ok(Self { nodes: roots.into_iter().map(Directory::new).collect(), not_searched })
+        Ok(Self {
+            nodes: roots.into_iter().map(Directory::new).collect(),
+            sites: Sites::default(),
+            not_searched,
+        })
     }
 
     /// Where to search for each subject around its times.
@@ -70,10 +76,29 @@ impl Archive {
         Ok(excerpts)
     }
 
-    /// The reports of accounts in all of them. A folder that cannot be read is as a message that is missing.
-    pub(crate) fn reports(&self, request: &FindReports) -> Found {
-        let mut found = Found::default();
-        self.nodes.iter().flat_map(|files| request.answer(files)).for_each(|it| found.merge(it));
+    /// The reports of accounts in the folders of the cluster that gave out a `holding`. Another may have the same inside addresses.
+    pub(crate) fn reports(&self, holding: &Holding, request: &FindReports) -> Found {
+        let (mut found, times) = (Found::default(), request.times());
+        found.not_searched.extend(self.not_searched.iter().cloned());
+        let answers = Vec::from_iter(self.nodes.iter().map(|files| request.answer(files)));
+        found.has_log = answers.iter().any(|it| it.as_ref().map_or(true, |it| it.has_log));
+        if !found.has_log {
+            return found;
+        }
+        let belonging = self.sites.belonging(&self.nodes, holding, times);
+        for ((files, answer), belongs) in self.nodes.iter().zip(answers).zip(belonging) {
+            match answer {
+                _ if belongs == Some(false) => {}
+                Ok(its) => {
+                    let is_unplaced = belongs.is_none() && !its.is_empty();
+                    found.unplaced.extend(is_unplaced.then(|| files.root().display().to_string()));
+                    found.merge(its);
+                }
+                Err(error) => {
+                    found.not_searched.insert(format!("{} ({})", files.root().display(), error.root_cause()));
+                }
+            }
+        }
         found
     }
 

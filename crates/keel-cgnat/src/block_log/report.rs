@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
-use keel_functions::{Realm, SubscriberName};
+use keel_functions::{Realm, SessionEvent, SessionReport, SubscriberName};
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -68,6 +68,31 @@ impl Report {
     /// For how long its session had lasted, if it says.
     pub fn age_ms(&self) -> Option<i64> {
         if self.event == Status::Start { Some(0) } else { self.session_s.map(|it| 1000 * i64::from(it)) }
+    }
+
+    /// What it says of its session, if it is no reset.
+    pub fn of_session(&self, came_ms: i64, says_delay: bool) -> Option<SessionReport> {
+        let event = match self.event {
+            Status::Start => SessionEvent::Start,
+            Status::Interim => SessionEvent::Interim,
+            Status::Stop => SessionEvent::Stop,
+            Status::Reset => return None,
+        };
+        let digest = |parts: &[&String]| {
+            XxHash3_64::oneshot(&postcard::to_allocvec(parts).expect("they are texts")) as u32
+        };
+        let session = digest(&[&self.nas, &self.session, &self.account]);
+        Some(SessionReport {
+            event,
+            session,
+            // Two sessions without a name may be two customers'.
+            account: if self.account.is_empty() { session } else { digest(&[&self.account]) },
+            time_ms: *self.times_ms().start(),
+            is_dated: says_delay || self.nas_time.is_some(),
+            came_ms,
+            stamp_s: self.nas_time.map(|it| it.as_second() as u32),
+            age_s: self.age_ms().map(|it| (it / 1000) as u32),
+        })
     }
 
     /// Its line for each file that is to have it.

@@ -109,9 +109,10 @@ impl Page {
         };
         ensure!(client.flows(|it| it == shard, &filter.selection(), note_block).await.is_empty(), no_owner());
         let (subscriber, now_ms) = (account.0.subscriber.parse().map_err(anyhow::Error::msg)?, calendar_ms());
-        let attribution =
-            Attribution::find(subscriber, &(now_ms..=now_ms), async |it| client.reports(&summary, it).await)
-                .await;
+        let attribution = Attribution::find(subscriber, &(now_ms..=now_ms), async |it| {
+            client.reports(&summary, it, plan.sessions_per_shard() > 0).await
+        })
+        .await;
         Ok(Self { shard, node, room: account.0, drops: account.1, attribution, blocks })
     }
 
@@ -132,7 +133,9 @@ impl Page {
         let mut page = json!(room);
         (page["shard"], page["node"]) = (json!(shard), json!(node));
         (page["port_blocks"], page["recent_drops"]) = (blocks.collect(), drops.collect());
-        self.attribution.iter().for_each(|it| page["sessions"] = json!(it.sessions));
+        if let Some(Attribution { sessions, not_searched, .. }) = &self.attribution {
+            (page["sessions"], page["nodes_not_searched"]) = (json!(sessions), json!(not_searched));
+        }
         page
     }
 
@@ -140,7 +143,7 @@ impl Page {
         let Self { shard, node, room: room @ Room { subscriber, class, .. }, .. } = self;
         let mut lines = vec![format!("{subscriber} is in class {class:?}, and in shard {shard} on {node}.")];
         let mut add = |title: &str, text: String| lines.push(format!("{title:13}{text}"));
-        if let Some(Attribution { sessions, .. }) = &self.attribution {
+        if let Some(Attribution { sessions, not_searched, .. }) = &self.attribution {
             for Session { account, session, nas, until, .. } in sessions {
                 let [account, session] = [account, session].map(|it| quoted(it));
                 add(
@@ -148,9 +151,10 @@ impl Page {
                     printable(&format!("{account}, in session {session} on {nas}, last reported at {until}")),
                 );
             }
-            if sessions.is_empty() {
+            if sessions.is_empty() && not_searched.is_empty() {
                 add("Account", "none is reported".to_owned());
             }
+            not_searched.iter().for_each(|node| add("Account", format!("not searched for on {node}")));
         }
         match &room.pool {
             Some(pool) => add(

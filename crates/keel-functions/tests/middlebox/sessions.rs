@@ -58,6 +58,18 @@ impl Line {
         SessionReport { age_s: Some(age_s), ..self.bare(customer, event) }
     }
 
+    /// One with all three.
+    fn dated(&self, customer: u32, event: SessionEvent, age_s: u32) -> SessionReport {
+        let stamp_s = Some((self.now_ms() / 1000) as u32);
+        SessionReport { is_dated: true, stamp_s, ..self.aged(customer, event, age_s) }
+    }
+
+    /// Takes one, and lets three seconds pass.
+    fn tell(&mut self, customer: u32, event: SessionEvent, age_s: u32) {
+        self.take(self.dated(customer, event, age_s));
+        self.wait(3);
+    }
+
     fn offer(&mut self, report: SessionReport) -> Result<(), Obstacle> {
         let came_ms = self.now_ms();
         self.rig.pair.functions_mut().for_each(|it| it.set_calendar(came_ms as u64));
@@ -158,6 +170,72 @@ fn an_account_keeps_its_flows_in_a_new_session_and_an_id_may_be_used_again() {
         line.wait(5);
         line.hear(2, Start);
         line.open(2);
+    }
+}
+
+#[test]
+fn an_id_that_comes_back_after_another_customer_is_a_new_session() {
+    for (first, age_s) in [(Start, 0), (Interim, 1)] {
+        let mut line = Line::new(ROOM);
+        let earlier = line.dated(1, Start, 0);
+        line.tell(1, Start, 0);
+        line.tell(1, Stop, 3);
+        line.tell(2, Start, 0);
+        line.open(2);
+        line.wait(3);
+        line.take(earlier);
+        assert_eq!(line.live(), [2]);
+        line.tell(1, first, age_s);
+        assert_eq!(line.live(), [0; 0]);
+        line.open(1);
+        line.tell(1, Stop, age_s + 3);
+        assert_eq!(line.live(), [0; 0]);
+    }
+}
+
+#[test]
+fn an_address_may_come_back_to_an_open_session() {
+    let mut line = Line::new(ROOM);
+    for (customer, event, age_s) in [(1, Start, 0), (2, Start, 0), (2, Stop, 3), (1, Interim, 9)] {
+        line.tell(customer, event, age_s);
+    }
+    line.open(1);
+    line.tell(1, Stop, 12);
+    assert_eq!(line.live(), [0; 0]);
+}
+
+#[test]
+fn an_older_session_that_outlasts_its_line_leaves_the_present_customer_alone() {
+    for events in [&[Stop][..], &[Interim], &[Interim, Interim]] {
+        let mut line = Line::new(ROOM);
+        line.tell(2, Start, 0);
+        line.open(2);
+        line.wait(3);
+        (0..).zip(events).for_each(|(at, &event)| line.tell(1, event, 3600 + 3 * at));
+        assert_eq!(line.live(), [2], "{events:?}");
+        line.tell(2, Stop, 6 + 3 * events.len() as u32);
+        assert_eq!(line.live(), [0; 0], "{events:?}");
+    }
+}
+
+#[test]
+fn a_new_account_ends_what_was_silent_at_the_last_ones_last_report_however_old_its_session_is() {
+    for (age_s, has_stamps) in
+        [None, Some(3600), Some(14)].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut line = Line::new(ROOM);
+        let tell = |line: &mut Line, customer, event, age_s: Option<u32>| {
+            let report = line.dated(customer, event, 0);
+            line.take(SessionReport { age_s, stamp_s: report.stamp_s.filter(|_| has_stamps), ..report });
+            line.wait(5);
+        };
+        tell(&mut line, 1, Start, Some(0));
+        line.open(1);
+        line.wait(5);
+        tell(&mut line, 1, Interim, Some(10));
+        line.move_away();
+        tell(&mut line, 2, Interim, age_s);
+        assert_eq!(line.live(), [0; 0], "{age_s:?}, {has_stamps}");
     }
 }
 

@@ -4,8 +4,10 @@
 
 mod attribution;
 mod search;
+mod sites;
 mod store;
 
 pub(crate) use self::attribution::{Attribution, Session};
 pub(crate) use self::search::{FindReports, Found};
+pub(super) use self::sites::Sites;
 pub(crate) use self::store::{AccountLines, Keeper};

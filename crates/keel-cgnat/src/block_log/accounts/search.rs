@@ -42,12 +42,27 @@ pub(crate) struct Found {
     /// Whether there are any accounts within the longest reach.
     pub has_log: bool,
     lines: BTreeSet<ByteBuf>,
+    /// The nodes or folders that could not be read, each with the reason.
+    #[serde(skip)]
+    pub not_searched: BTreeSet<String>,
+    /// The folders of an archive that had some of the lines, and may be another cluster's.
+    #[serde(skip)]
+    pub unplaced: BTreeSet<String>,
 }
 
 impl Found {
     pub fn merge(&mut self, other: Self) {
         self.has_log |= other.has_log;
         self.lines.extend(other.lines);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    /// Whether a copy of every message was read. Each is on two disks.
+    pub fn is_whole(&self) -> bool {
+        self.not_searched.len() < 2
     }
 }
 
@@ -60,6 +75,10 @@ impl FindReports {
     /// Two requests that have the same get the same [`Found::has_log`].
     pub fn scope(&self) -> (ShardId, [u64; 2]) {
         (file_of(self.subscriber), [self.times.start(), self.times.end()].map(|ms| ms / HOUR_MS))
+    }
+
+    pub fn times(&self) -> &RangeInclusive<u64> {
+        &self.times
     }
 
     /// Whether no later hour can have anything yet.
@@ -93,10 +112,11 @@ impl FindReports {
             ([format!(":\"{}\"", site_of(self.subscriber)), r#""event":"reset""#.to_owned()], self.reach_h);
         let read = move |_: &Path, progress: Progress| {
             let (finders, mut found, mut bytes) = (texts.each_ref().map(Finder::new), Found::default(), 0);
-            found.has_log = nearby.iter().any(|it| it.exists());
+            let exists = |path: &Path| path.exists() || packed(path).exists();
+            found.has_log = nearby.iter().any(|it| exists(it));
             for (distance, path) in paths {
                 if distance > reach_h || bytes > MOST_BYTES {
-                    found.has_log = found.has_log || path.exists() || packed(&path).exists();
+                    found.has_log = found.has_log || exists(&path);
                     continue;
                 }
                 let mut file = match open(&path) {

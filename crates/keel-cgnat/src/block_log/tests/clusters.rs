@@ -10,7 +10,11 @@ use keel_state::ShardId;
 use super::MINUTE_MS;
 use crate::block_log::fixtures::{Scratch, credentials};
 use crate::block_log::gap::Gap;
-use crate::block_log::{Answer, Archive, Excerpt, Files, timestamp};
+use crate::block_log::report::file_of;
+use crate::block_log::{
+    Answer, Archive, Attribution, Excerpt, Files, FindReports, HOUR_MS, Holding, Report, Status, runtime,
+    timestamp,
+};
 
 const HOUR_BEGAN_MS: u64 = 1_800_000_000_000;
 const EXTERNAL: &str = "198.18.0.1:5000";
@@ -153,6 +157,87 @@ fn two_logs_of_one_time_make_a_gap_unless_they_name_two_clusters() {
     for keys in [[None, None], [None, Some("b")], [Some("a"), Some("a")]] {
         assert_eq!(ask_both(keys, |_| {}), (vec![], Some(Gap::Calendar)), "{keys:?}");
     }
+}
+
+/// Two sites that both have 100.64.0.1. The account that is proved for the first's port, and those of the sessions.
+fn accounts_in_joint_archive(
+    edit: impl FnOnce(&dyn Fn(&str) -> Files),
+) -> (Option<String>, Vec<String>, usize) {
+    let folder = Scratch::new();
+    let plans = ["198.18.0.0/31", "198.18.1.0/31"].map(|pool| plan(1, &format!("pool = ['{pool}']")));
+    let files = |name: &str| {
+        let (plan, keys) =
+            (&plans[usize::from(name.starts_with('b'))], name[..1].repeat(64).parse().unwrap());
+        Files::at(folder.path().join(name), plan.clone()).in_cluster(&Credentials { keys, ..credentials() })
+    };
+    files("a0").append(&log(&plans[0], 1, 0, 1)).unwrap();
+    files("b0").append(&log(&plans[1], 1, 0, 1)).unwrap();
+    // This node has accounts, and none of the block's events.
+    files("a1").append(&log(&plans[0], 1, 0, 1)[..1]).unwrap();
+    add_session(&files("a1"), "alice", [1, 9]);
+    add_session(&files("b0"), "bob", [2, 8]);
+    edit(&files);
+    let (archive, subscriber) = (Archive::open(&[folder.path().to_owned()]).unwrap(), [100, 64, 0, 1].into());
+    let (since, address) = (timestamp(ms(1)), [198, 18, 0, 1].into());
+    let holding = Holding { subscriber, since, until: None, address, first_port: 4992, last_port: 5055 };
+    let (times, search) = (ms(5)..=ms(5), async |it: &FindReports| archive.reports(&holding, it));
+    let found = runtime().block_on(Attribution::find(subscriber, &times, search)).unwrap();
+    (found.account, found.sessions.into_iter().map(|it| it.account).collect(), found.not_searched.len())
+}
+
+fn add_session(files: &Files, account: &str, minutes: [u64; 2]) {
+    for (event, minute) in [Status::Start, Status::Stop].into_iter().zip(minutes) {
+        let report = Report {
+            time: timestamp(ms(minute)),
+            event,
+            subscriber: Some([100, 64, 0, 1].into()),
+            account: account.to_owned(),
+            session: "1".to_owned(),
+            nas: "bng".to_owned(),
+            nas_time: None,
+            session_s: None,
+        };
+        files
+            .append_each(report.lines().map(|(file, line)| ((ms(0) / HOUR_MS, file), line)).collect())
+            .unwrap();
+    }
+}
+
+#[test]
+fn only_the_accounts_of_the_cluster_that_gave_out_the_port_count() {
+    let alice = || "alice".to_owned();
+    assert_eq!(accounts_in_joint_archive(|_| {}), (Some(alice()), vec![alice()], 0));
+    // No checkpoint says whose this folder is.
+    let unplaced = accounts_in_joint_archive(|files| add_session(&files("c0"), "carol", [20, 30]));
+    assert_eq!(unplaced, (None, vec![alice()], 0));
+}
+
+#[test]
+fn folders_whose_accounts_cannot_be_read_are_named_and_two_leave_no_proof() {
+    for (names, is_proved) in [(&["a0"][..], true), (&["a0", "a2"], false)] {
+        let spoil = |files: &dyn Fn(&str) -> Files| {
+            for files in names.iter().map(|name| files(name)) {
+                add_session(&files, "carol", [20, 30]);
+                let path = files.path(ms(0) / HOUR_MS, file_of([100, 64, 0, 1].into()));
+                std::fs::rename(&path, path.with_added_extension("gz")).unwrap();
+            }
+        };
+        let (account, _, unread) = accounts_in_joint_archive(spoil);
+        assert_eq!((account.is_some(), unread), (is_proved, names.len()));
+    }
+}
+
+#[test]
+fn a_packed_log_of_accounts_is_noticed_though_it_lacks_the_subscribers_file() {
+    let folder = Scratch::new();
+    let files = Files::at(folder.path().join("n0"), plan(1, "pool = ['198.18.0.0/31']"));
+    add_session(&files, "alice", [1, 9]);
+    let (own, other) = (file_of([100, 64, 0, 1].into()), [100, 64, 0, 2].into());
+    assert_ne!(own, file_of(other));
+    let path = files.path(ms(0) / HOUR_MS, own);
+    std::fs::rename(&path, path.with_added_extension("gz")).unwrap();
+    let (times, search) = (ms(5)..=ms(5), async |it: &FindReports| it.answer(&files).unwrap());
+    assert_eq!(runtime().block_on(Attribution::find(other, &times, search)), Some(Attribution::default()));
 }
 
 #[test]

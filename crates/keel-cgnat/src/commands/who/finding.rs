@@ -55,12 +55,14 @@ impl Finding {
     }
 
     /// Finds each holder's account, for as much of the time asked about as it had its ports.
-    pub async fn add_accounts(&mut self, search: impl AsyncFn(&FindReports) -> Found) {
+    pub async fn add_accounts(&mut self, search: impl AsyncFn(&Holding, &FindReports) -> Found) {
         let (start, end) = self.question.times().into_inner();
         let within = |time: Timestamp| (time.as_millisecond().max(0) as u64).clamp(start, end);
-        for Holding { subscriber, since, until, .. } in &self.answer.holders {
+        for holding @ Holding { subscriber, since, until, .. } in &self.answer.holders {
             let times = within(*since)..=until.map_or(end, within).max(within(*since));
-            let Some(attribution) = Attribution::find(*subscriber, &times, &search).await else { return };
+            let search = async |request: &FindReports| search(holding, request).await;
+            let Some(attribution) = Attribution::find(*subscriber, &times, search).await else { return };
+            self.nodes_not_searched.extend(attribution.not_searched.iter().cloned());
             self.attributions.push(attribution);
         }
     }
@@ -83,7 +85,7 @@ impl Finding {
             Subject::Subscriber(address) => (None, None, Some(keel_functions::Realm::written(address))),
         };
         let mut holders = Vec::from_iter(holders.iter().map(|it| json!(it)));
-        for (holder, Attribution { account, sessions }) in holders.iter_mut().zip(&self.attributions) {
+        for (holder, Attribution { account, sessions, .. }) in holders.iter_mut().zip(&self.attributions) {
             (holder["account"], holder["sessions"]) = (json!(account), json!(sessions));
         }
         json!({

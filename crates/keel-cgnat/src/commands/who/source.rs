@@ -14,7 +14,7 @@ use super::finding::Finding;
 use super::inquiry::{Inquiry, NO_SUCH_PORT};
 use super::question::Question;
 use crate::admin::{Client, Location, Several, Summary};
-use crate::block_log::{Archive, FindReports, Found, HOUR_MS, Located, Subject};
+use crate::block_log::{Archive, FindReports, Found, HOUR_MS, Holding, Located, Subject};
 use crate::config::Config;
 use crate::process::calendar_ms;
 
@@ -26,7 +26,8 @@ type Unlogged = Rc<RefCell<BTreeSet<(ShardId, [u64; 2])>>>;
 
 #[derive(Clone)]
 pub(super) enum Source {
-    Cluster(Arc<(Client, Summary)>),
+    /// With whether the operator's file has room for sessions.
+    Cluster(Arc<(Client, Summary, bool)>),
     /// With the plan of the operator's file, if there is one.
     Archive(Arc<Archive>, Option<Arc<Plan>>),
 }
@@ -35,7 +36,7 @@ impl Source {
     pub async fn cluster(config: &Config) -> Result<Self> {
         let client = Client::find(config).await?;
         let (summary, ()) = tokio::join!(client.summary(), client.record_command());
-        Ok(Self::Cluster(Arc::new((client, summary))))
+        Ok(Self::Cluster(Arc::new((client, summary, config.plan.sessions_per_shard() > 0))))
     }
 
     pub async fn search(self, question: Question) -> Result<Finding> {
@@ -68,12 +69,12 @@ impl Source {
     }
 
     async fn with_accounts(self, finding: Result<Finding>, unlogged: Unlogged) -> Result<Finding> {
-        let search = async |request: &FindReports| {
+        let search = async |holding: &Holding, request: &FindReports| {
             let is_unlogged = unlogged.borrow().contains(&request.scope());
             let found = match &self {
                 _ if is_unlogged => Found::default(),
-                Self::Cluster(cluster) => cluster.0.reports(&cluster.1, request).await,
-                Self::Archive(archive, _) => archive.reports(request),
+                Self::Cluster(cluster) => cluster.0.reports(&cluster.1, request, cluster.2).await,
+                Self::Archive(archive, _) => archive.reports(holding, request),
             };
             unlogged.borrow_mut().extend((!found.has_log).then(|| request.scope()));
             found

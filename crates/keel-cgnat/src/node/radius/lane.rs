@@ -6,17 +6,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
-use keel_functions::{Obstacle, Plan, Realm, SessionEvent, SessionReport, SubscriberName};
+use keel_functions::{Obstacle, Plan, Realm, SubscriberName};
 use keel_state::ShardId;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::sleep;
-use twox_hash::XxHash3_64;
 
 use super::board::{Board, Outcome};
 use super::owners::Owners;
 use crate::admin::{Notice, Notices};
-use crate::block_log::{Host, Keeper, Report, Status};
+use crate::block_log::{Host, Keeper, Report};
 
 /// Messages in one batch.
 const BATCH: usize = 4096;
@@ -117,27 +116,7 @@ pub(super) fn subscribers(plan: &Plan, reported: SubscriberName) -> Vec<(ShardId
 }
 
 pub(super) fn notices(plan: &Plan, report: &Report, came_ms: i64, says_delay: bool) -> Vec<Notice> {
-    let event = match report.event {
-        Status::Start => SessionEvent::Start,
-        Status::Interim => SessionEvent::Interim,
-        Status::Stop => SessionEvent::Stop,
-        Status::Reset => return Vec::new(),
-    };
-    let digest = |parts: &[&String]| {
-        XxHash3_64::oneshot(&postcard::to_allocvec(parts).expect("they are texts")) as u32
-    };
-    let session = digest(&[&report.nas, &report.session, &report.account]);
-    let of_session = SessionReport {
-        event,
-        session,
-        // Two sessions without a name may be two customers'.
-        account: if report.account.is_empty() { session } else { digest(&[&report.account]) },
-        time_ms: *report.times_ms().start(),
-        is_dated: says_delay || report.nas_time.is_some(),
-        came_ms,
-        stamp_s: report.nas_time.map(|it| it.as_second() as u32),
-        age_s: report.age_ms().map(|it| (it / 1000) as u32),
-    };
+    let Some(of_session) = report.of_session(came_ms, says_delay) else { return Vec::new() };
     let notice = |(shard, subscriber)| Notice { shard, subscriber, report: of_session };
     report.subscriber.into_iter().flat_map(|it| subscribers(plan, it)).map(notice).collect()
 }
