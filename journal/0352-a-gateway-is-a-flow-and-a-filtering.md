@@ -1,5 +1,7 @@
 # 0352: A gateway's expectation is a flow, and its stream is two records
 
+The expectation has since changed: see [0550](0550-an-invitation-is-a-flow-that-one-call-takes-over.md).
+
 ## Problem
 A gateway needs an expectation ("this server may call this port") and, for FTP, a shift of sequence numbers. Both must outlive a failover, and neither may cost other flows anything.
 

@@ -50,7 +50,7 @@ impl PortChooser {
         let own_block = seat.block_with_room(nat, ports, subscriber, protocol);
         let block = match own_block {
             Some(block) => block,
-            None => self.draw_block(nat, ports, seat, block_limit.into(), protocol)?,
+            None => self.draw_block(nat, occupancy, (subscriber.id(), seat), block_limit.into(), protocol)?,
         };
         let port = ports.draw_port(seat.place, block, protocol, &mut self.random);
         Ok((SocketAddrV4::new(seat.address, port), own_block.is_none()))
@@ -75,18 +75,22 @@ impl PortChooser {
     fn draw_block(
         &mut self,
         nat: &NatPlan,
-        ports: &Ports,
-        seat: Seat<'_>,
+        occupancy: &Occupancy,
+        (subscriber, seat): (SubscriberId, Seat<'_>),
         block_limit: usize,
         protocol: Protocol,
     ) -> Result<u16, DropReason> {
+        let (ports, address) = (occupancy.ports(), (seat.place, seat.address));
         let free = ports.free_blocks();
-        // Those that it may not use do not count.
-        let held = seat.holding.map_or(0, |it| it.blocks() - ports.blocks_with_room(it, protocol).count());
+        // Those that it may not use do not count, whether or not its callers have filled them.
+        let held = seat.holding.map_or(0, |it| {
+            let filled = occupancy.blocks_filled_by_forwards(nat, subscriber, address, protocol);
+            it.blocks().saturating_sub(ports.blocks_with_room(it, protocol).chain(filled).count())
+        });
         if held >= block_limit {
             return Err(DropReason::Quota);
         }
-        if held > 0 && !nat.block_reserve.admits(held, free.count(seat.place)) {
+        if held > 0 && !nat.block_reserve.admits(held, occupancy.free_blocks_on(nat, address)) {
             return Err(DropReason::PoolFull);
         }
         let may_use = |&block: &u16| !seat.is_for_forwards(nat, block);
@@ -175,6 +179,7 @@ pub(crate) fn address_for(
 }
 
 /// The place and the address for a subscriber that has no ports of its pool: always the same, unless that is nearly full or retired.
+/// But one that PCP or NAT-PMP has named comes first.
 #[inline(never)]
 fn first_address(
     nat: &NatPlan,
@@ -183,10 +188,13 @@ fn first_address(
     occupancy: &Occupancy,
     subscriber: SubscriberId,
 ) -> Option<(usize, Ipv4Addr)> {
-    let (home, free) =
-        (occupancy.home_address(nat, pool, shard, subscriber), occupancy.ports().free_blocks());
-    home.filter(|&(place, address)| !free.is_crowded(place) && nat.offers(pool, address))
-        .or_else(|| occupancy.places_in_use(nat, pool, shard).max_by_key(|&(place, _)| free.count(place)))
+    let (free, blocks) =
+        (|&address: &_| occupancy.free_blocks_on(nat, address), occupancy.ports().free_blocks());
+    let told = occupancy.address_told_to(subscriber).and_then(|it| Some((occupancy.place_of(nat, it)?, it)));
+    let home = || occupancy.home_address(nat, pool, shard, subscriber);
+    (told.filter(|it| nat.offers(pool, it.1) && free(it) > 0))
+        .or_else(|| home().filter(|it| !blocks.are_few(free(it)) && nat.offers(pool, it.1)))
+        .or_else(|| occupancy.places_in_use(nat, pool, shard).max_by_key(free))
 }
 
 /// Rewrites a packet of `flow` that came from `side`, and counts its hop.

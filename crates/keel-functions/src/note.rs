@@ -43,7 +43,7 @@ pub enum Note {
     ClosedPortsReused,
     /// FTP's gateway let a server call a subscriber's port.
     FtpPortsOpened,
-    /// It had no room for that, and left the command as it was.
+    /// It left a command as it was, since the call would not have got in, or had no room to read a connection.
     FtpPortsRefused,
     /// A request of PCP or NAT-PMP was answered with success.
     PcpRequestsGranted,

@@ -91,7 +91,7 @@ impl FlowEvent {
             time_ms: stamp.time_ms,
             subscriber: flow.subscriber_name(),
             protocol: flow.protocol(),
-            opener: flow.opener(),
+            opener: flow.client(),
             inside,
             external,
             remote,

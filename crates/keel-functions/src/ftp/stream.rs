@@ -4,6 +4,7 @@
 //! the last of them then stands for the whole new argument. That is an *edit*. It is remembered until the server has acknowledged it, so
 //! that whatever is sent again comes out the same. Only then may the next begin, so one edit and one shift are all there is to remember.
 
+use keel_state::Side;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::argument::Verb;
@@ -163,6 +164,12 @@ impl Stream {
             COLLECTING => [self.taken.into(), 0],
             _ => [self.taken, self.text_len].map(u32::from),
         }
+    }
+
+    /// How far a `number` is from the first byte that has not been read, as the end on `side` counts.
+    pub fn distance_to(&self, side: Side, number: u32) -> u32 {
+        let next = if side == Side::Inside { self.next } else { self.for_server(self.next) };
+        distance(next, number).unsigned_abs() as u32
     }
 
     fn for_server(&self, number: u32) -> u32 {

@@ -47,9 +47,7 @@ impl<L: Layout> Middlebox<L> {
                 && ended.subscriber() == subscriber
         });
         let class = self.plan.class_of(subscriber);
-        if class.logs_flows {
-            crate::block_log::flows::check_room(state, self.plan.log.as_ref(), side)?;
-        }
+        self.check_room_in_log(state, side, class)?;
         let limits = &class.quotas;
         if side == Side::Outside {
             let limit = Self::inbound_quota(class);
@@ -82,6 +80,20 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
+    /// Whether the log can take a flow that `side` opens, if its subscriber's `class` has those logged.
+    #[inline(always)]
+    pub(super) fn check_room_in_log(
+        &self,
+        state: &State<'_, L>,
+        side: Side,
+        class: &ClassPlan,
+    ) -> Result<(), DropReason> {
+        match class.logs_flows {
+            true => crate::block_log::flows::check_room(state, self.plan.log.as_ref(), side),
+            false => Ok(()),
+        }
+    }
+
     /// The vacancies that the reserve goes by. Only a subscriber within its assured share may take the room of the log's backlog,
     /// or events would later come out of the reserve.
     #[inline(always)]
@@ -98,7 +110,12 @@ impl<L: Layout> Middlebox<L> {
 
     /// Whether a subscriber that has so many `records` of its own, besides those of former connections, may have one more.
     #[inline(always)]
-    fn table_has_room(&self, state: &State<'_, L>, subscriber: SubscriberId, records: u32) -> bool {
+    pub(super) fn table_has_room(
+        &self,
+        state: &State<'_, L>,
+        subscriber: SubscriberId,
+        records: u32,
+    ) -> bool {
         let (reserve, free) = (self.plan.limits.table_reserve, self.free_beside_backlog(state));
         reserve.limit(free).is_none()
             || reserve.admits((records + state.derived().formers().of(subscriber)) as usize, free)
@@ -127,6 +144,22 @@ impl<L: Layout> Middlebox<L> {
             }
             _ => Ok((place, None)),
         }
+    }
+
+    /// Whether a flow that was `stored` has a place in its quota for what it is `after` a packet, which perhaps `wakes` it.
+    #[inline(always)]
+    pub(super) fn check_place(
+        &self,
+        state: &State<'_, L>,
+        stored: &Flow<L>,
+        after: &Flow<L>,
+        wakes: bool,
+    ) -> Result<(), DropReason> {
+        let needs_place = stored.counts_as_closed() || wakes && stored.is_asleep();
+        if needs_place && !after.counts_as_closed() && !self.may_be_live(state, stored) {
+            return Err(DropReason::Quota);
+        }
+        Ok(())
     }
 
     /// Whether a flow has a place among its subscriber's live ones, or could have one.

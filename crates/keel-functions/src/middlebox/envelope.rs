@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::{Middlebox, Parsed, Path};
 use crate::plan::Envelope;
-use crate::{DropReason, Layout, Note, Realm, State, mapping};
+use crate::{DropReason, Layout, Note, Realm, State};
 
 impl Envelope {
     /// The headers of an ordinary `packet` that begins with it.
@@ -173,7 +173,7 @@ impl<L: Layout> Middlebox<L> {
         match found {
             _ if !L::HAS_IPV6 || side == Side::Inside => None,
             Some(slot) => state.get(slot).realm(),
-            None if self.plan.has_envelopes() => Realm::of(mapping::inviter(self, state, headers)?),
+            None if self.plan.has_envelopes() => Realm::of(self.inviter(state, headers)?),
             None => None,
         }
     }

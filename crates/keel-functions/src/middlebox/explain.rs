@@ -10,6 +10,7 @@ use strum::EnumMessage;
 use super::envelope::qualified;
 use super::{Middlebox, waiting};
 use crate::nat::deterministic;
+use crate::occupancy::Holding;
 use crate::{DropReason, Filtering, Flow, Layout, Mapping, Note, Realm, State, flow, mapping};
 
 /// One packet's prospects in its shard.
@@ -303,14 +304,17 @@ impl<L: Layout> Middlebox<L> {
                 || Realm::behind(inside.address()).is_some()
         });
         let pool = self.plan.nat.as_ref().zip(translation.map(|it| it.pool));
-        let free = occupancy.ports().free_blocks();
+        let free_beside = |nat, holding: &Holding| {
+            occupancy.free_blocks_on(nat, (holding.address(), occupancy.address_at(nat, holding.address())))
+        };
         let own_ports = pool.and_then(|(nat, _)| nat.reserved.ports_of(subscriber));
         let free_blocks = |(nat, pool)| match (own_ports.zip(translation), holding) {
             (Some((own, translation)), _) => deterministic::free_blocks(nat, translation, occupancy, own),
-            (None, Some(holding)) => free.count(holding.address()),
-            (None, None) => {
-                occupancy.places_in_use(nat, pool, state.shard()).map(|(place, _)| free.count(place)).sum()
-            }
+            (None, Some(holding)) => free_beside(nat, holding),
+            (None, None) => occupancy
+                .places_in_use(nat, pool, state.shard())
+                .map(|it| occupancy.free_blocks_on(nat, it))
+                .sum(),
         };
         let ((own, records), limits) = (occupancy.own_flows_and_records(subscriber), &class.quotas);
         let records = records.unwrap_or(0);
@@ -342,7 +346,7 @@ impl<L: Layout> Middlebox<L> {
                 .nat
                 .as_ref()
                 .zip(holding.filter(|_| own_ports.is_none()))
-                .and_then(|(nat, holding)| nat.block_reserve.limit(free.count(holding.address()))),
+                .and_then(|(nat, holding)| nat.block_reserve.limit(free_beside(nat, holding))),
             records,
             free_records: self.free_for_flows(state),
             reserve_record_limit: self.plan.limits.table_reserve.limit(self.free_beside_backlog(state)),

@@ -59,12 +59,6 @@ impl<L: Layout> Middlebox<L> {
         usable.or_else(|| self.lease_at(state, side, protocol, end))
     }
 
-    /// The inside end of `flow`, if the outside may open a new connection on its ports.
-    #[inline(never)]
-    pub(super) fn inviter_on(&self, state: &State<'_, L>, flow: &Flow<L>) -> Option<L::End> {
-        self.plan.inviter_on(&state.derived().listed(flow))
-    }
-
     /// Gives one of [the shard's forwards](crate::Plan::forwards_in) its port and logs that, if the port is free and there is room.
     pub fn take_up(&mut self, state: &mut State<'_, L>, forward: &Forward) -> Result<(), DropReason> {
         self.check_policy()?;
@@ -125,12 +119,11 @@ impl<L: Layout> Middlebox<L> {
     #[cold]
     pub(super) fn keep_forward(&self, state: &mut State<'_, L>, slot: Slot, record: &Flow<L>) -> bool {
         let (ends, record) = (record.as_ipv4(), ForwardRecord::of(*record));
-        let has_lapsed = |it: Lease| {
-            state.now().millis_since(it.until) >= 0 || !self.may_lease(state, *ends.inside().ip())
-        };
-        if record.lease().is_some_and(has_lapsed) {
+        if record.lease().is_some_and(|it| state.now().millis_since(it.until) >= 0) {
             replace_lease(state, slot, record, None);
             return true;
+        } else if record.is_lease() && !self.plan.may_lease(state.shard(), *ends.inside().ip()) {
+            return self.revoke(state, &record);
         }
         let is_wanted = record.contents().flows > 0
             || record.is_lease()

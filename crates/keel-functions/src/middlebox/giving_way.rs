@@ -11,7 +11,7 @@ use keel_packet::{Headers, Protocol};
 use keel_state::{Derived, Record, ShardId, ShardTime, Side, Slot, Vitality};
 
 use super::Middlebox;
-use super::opening::{Allowed, Place};
+use super::opening::Allowed;
 use crate::plan::PoolId;
 use crate::sleeper::{LATEST_MS, external_in, have_one_holder, key};
 use crate::{DropReason, Flow, Layout, Note, Occupancy, State, SubscriberId, mapping};
@@ -83,22 +83,22 @@ impl<L: Layout> Middlebox<L> {
         ended
     }
 
-    /// Has sleepers give way to a flow that was refused for this `reason`, and tries [again](Self::open_if_there_is_room), for as long as that helps.
-    pub(super) fn open_among_sleepers(
+    /// Has sleepers give way to a flow that was refused for this `reason`, and makes another `attempt`, for as long as that helps.
+    pub(super) fn open_among_sleepers<T>(
         &mut self,
         state: &mut State<'_, L>,
         (side, headers): (Side, &Headers<L::End>),
         Allowed { inside, ended }: Allowed<L>,
         mut reason: DropReason,
-        packet: &[u8],
-    ) -> Result<(Flow<L>, Place), DropReason> {
+        mut attempt: impl FnMut(&mut Self, &mut State<'_, L>) -> Result<T, DropReason>,
+    ) -> Result<T, DropReason> {
         let (spared, mut count) = (ended.map(|(slot, _)| slot), 0);
         while count < MOST_ENDED {
             let needs = self.needs(state, reason, side, headers.protocol(), self.plan.subscriber_at(inside));
             let given =
                 needs.into_iter().flatten().map(|need| self.give_way(state, need, spared)).find(|&it| it > 0);
             count += given.ok_or(reason)?;
-            match self.open_if_there_is_room(state, side, headers, Allowed { inside, ended }, packet) {
+            match attempt(self, state) {
                 Err(another) => reason = another,
                 opened => return opened,
             }

@@ -9,81 +9,105 @@ use std::time::Duration;
 use keel_packet::{Headers, Protocol};
 use keel_state::{Side, Slot};
 
-use super::Middlebox;
 use super::forwards::{replace_lease, until_review};
+use super::placeholder::Wanted;
+use super::{Middlebox, pcp_clients};
 use crate::mapping::{ForwardRecord, Lease};
 use crate::pcp::{Failure, Granted, Wish};
-use crate::{Flow, Forward, ForwardedPort, Layout, State};
+use crate::{DropReason, Flow, Forward, ForwardedPort, Layout, State};
 
 fn record_of<L: Layout>(state: &mut State<'_, L>, forward: Forward) -> Option<(Slot, ForwardRecord<L>)> {
     let sought = ForwardRecord::<L>::between(forward.protocol, forward.inside, forward.external);
     ForwardRecord::find(state, Side::Inside, &sought).filter(|(_, it)| it.is_forward())
 }
 
-impl<L: Layout> Middlebox<L> {
-    /// Whether a subscriber of this shard may have leases.
-    pub(super) fn may_lease(&self, state: &State<'_, L>, subscriber: Ipv4Addr) -> bool {
-        self.plan.pcp().is_some()
-            && self.plan.shard_of_inside(subscriber.into()) == Some(state.shard())
-            && self.plan.class_of(subscriber).translation.is_some()
+/// Gives the record of a `forward` a `lease`, or takes that away.
+fn set_lease<L: Layout>(state: &mut State<'_, L>, forward: Forward, lease: Option<Lease>) {
+    if let Some((slot, record)) = record_of(state, forward) {
+        replace_lease(state, slot, record, lease);
     }
+}
 
+impl<L: Layout> Middlebox<L> {
     /// Makes, renews or ends one. The `request` is what its subscriber's limits are shown.
     pub(super) fn lease(
         &mut self,
         state: &mut State<'_, L>,
-        request: &Headers<L::End>,
+        request: (&Headers<L::End>, &[u8]),
         subscriber: Ipv4Addr,
         wish: Wish,
     ) -> Result<Granted, Failure> {
         let (settings, nat) = self.plan.pcp().zip(self.plan.nat.as_ref()).ok_or(Failure::NotAuthorized)?;
-        let inside = SocketAddrV4::new(subscriber, wish.inside_port);
-        let lifetime_s = wish.lifetime_s.min(settings.max_lifetime_s);
-        let will_do = |external| {
-            (!wish.insists || wish.is_met_by(external)).then_some(()).ok_or(Failure::CannotProvideExternal)
-        };
-        if let Some(forward @ Forward { external, .. }) =
-            nat.reserved.forward_at(Side::Inside, wish.protocol, inside)
-        {
-            return match state.derived().port_of(&self.plan, &forward) {
-                _ if lifetime_s == 0 => Err(Failure::NotAuthorized),
-                ForwardedPort::Taken => Err(Failure::NoResources),
-                _ => will_do(external).map(|()| Granted { external, lifetime_s }),
-            };
-        }
-        let lease = Lease {
-            nonce: wish.nonce,
-            granted: state.now(),
-            until: state.now().after(Duration::from_secs(lifetime_s.into())),
-        };
-        let known =
-            state.derived().lease_at(Side::Inside, wish.protocol, inside).and_then(|it| record_of(state, it));
-        if let Some((slot, record)) = known {
+        let (inside, lifetime_s) =
+            (SocketAddrV4::new(subscriber, wish.inside_port), wish.lifetime_s.min(settings.max_lifetime_s));
+        let until = state.now().after(Duration::from_secs(lifetime_s.into()));
+        let lease = Lease { nonce: wish.nonce.unwrap_or_default(), granted: state.now(), until };
+        let listed = nat.reserved.forward_at(Side::Inside, wish.protocol, inside);
+        let known = state.derived().lease_at(Side::Inside, wish.protocol, inside);
+        if let Some((slot, record)) = known.and_then(|it| record_of(state, it)) {
             let external = record.as_ipv4().external();
-            if record.lease().is_some_and(|it| it.nonce != wish.nonce) {
-                return Err(Failure::NotAuthorized);
+            if let Some(anothers) = record.lease().filter(|it| it.nonce != lease.nonce) {
+                let left_s = anothers.until.millis_since(state.now()).max(0) as u32 / 1000;
+                // NAT-PMP is told of a mapping that exists, whoever has made it (RFC 6886, section 3.3).
+                return match wish.nonce.is_none() && lifetime_s.min(left_s) > 0 {
+                    true => Ok(Granted { external, lifetime_s: lifetime_s.min(left_s) }),
+                    false => Err(Failure::Anothers { left_s }),
+                };
             } else if lifetime_s > 0 && self.may_have(state, subscriber, external) {
-                will_do(external)?;
+                wish.check(external)?;
                 state.update(slot, &until_review(state, record.with_lease(Some(lease))));
                 return Ok(Granted { external, lifetime_s });
             }
-            replace_lease(state, slot, record, None);
-            state.end_step();
         }
         if lifetime_s == 0 {
-            return Ok(Granted::NOTHING);
-        } else if state.derived().leases_of(subscriber).count() >= settings.mapping_limit as usize {
-            return Err(Failure::OverQuota);
+            known.inspect(|&it| set_lease(state, it, None));
+            let is_operators = listed.is_some_and(|it| known.is_none_or(|own| own.external == it.external));
+            return if is_operators { Err(Failure::NotAuthorized) } else { Ok(Granted::NOTHING) };
         }
-        let metered = self.check_room(state, Side::Inside, request, subscriber.into(), None, false)?;
-        let external = self.port_for(state, inside, wish)?;
-        will_do(external)?;
-        let forward = Forward::new(wish.protocol, external, inside);
-        self.join_forward(state, forward, Side::Inside, 0)?;
-        let (slot, record) = record_of(state, forward).expect("it has just been stored");
-        replace_lease(state, slot, record, Some(lease));
-        metered.inspect(|&it| self.rate_limiter.spend(it));
-        Ok(Granted { external, lifetime_s })
+        // A lease that must move stays until it has somewhere to go.
+        let forward = match listed {
+            Some(it) if state.derived().port_of(&self.plan, &it) == ForwardedPort::Taken => {
+                Err(Failure::NoResources)
+            }
+            Some(it) => wish.check(it.external).map(|()| it),
+            None if known.is_none()
+                && state.derived().leases_of(subscriber).count() >= settings.mapping_limit as usize =>
+            {
+                Err(Failure::OverQuota)
+            }
+            None => self.take_port_for_lease(state, request, inside, wish),
+        }?;
+        known.inspect(|&it| set_lease(state, it, None));
+        if listed.is_none() {
+            set_lease(state, forward, Some(lease));
+        }
+        Ok(Granted { external: forward.external, lifetime_s })
+    }
+
+    /// Stores the record of a new one. Closed connections and sleepers give way to it as to a flow.
+    fn take_port_for_lease(
+        &mut self,
+        state: &mut State<'_, L>,
+        request: (&Headers<L::End>, &[u8]),
+        inside: SocketAddrV4,
+        wish: Wish,
+    ) -> Result<Forward, Failure> {
+        let headers =
+            &Wanted::<L>::new(request, wish.protocol, wish.inside_port, request.0.destination).headers;
+        let allowed = self.clear_way(state, Side::Inside, wish.protocol, headers.source, None)?;
+        let take = |this: &mut Self, state: &mut State<'_, L>| {
+            let metered =
+                this.check_room(state, Side::Inside, request.0, (*inside.ip()).into(), None, false)?;
+            let forward = Forward::new(wish.protocol, this.port_for(state, inside, wish)?, inside);
+            if wish.check(forward.external).is_ok() {
+                this.join_forward(state, forward, Side::Inside, 0)?;
+                metered.inspect(|&it| this.rate_limiter.spend(it));
+            }
+            Ok(forward)
+        };
+        let forward = take(self, state)
+            .or_else(|reason| self.in_freed_room(state, (Side::Inside, headers), allowed, reason, take))?;
+        wish.check(forward.external).map(|()| forward)
     }
 
     /// Whether a subscriber could be given an `external` end today, were it free.
@@ -109,14 +133,14 @@ impl<L: Layout> Middlebox<L> {
         state: &State<'_, L>,
         inside: SocketAddrV4,
         wish: Wish,
-    ) -> Result<SocketAddrV4, Failure> {
+    ) -> Result<SocketAddrV4, DropReason> {
         let (subscriber, occupancy) = (*inside.ip(), state.derived());
         let (nat, translation) = self
             .plan
             .nat
             .as_ref()
             .zip(self.plan.class_of(subscriber).translation)
-            .ok_or(Failure::NotAuthorized)?;
+            .ok_or(DropReason::Untranslatable)?;
         let drawn =
             self.chooser.choose(nat, translation, state.shard(), occupancy, subscriber.into(), wish.protocol);
         let address =
@@ -133,10 +157,10 @@ impl<L: Layout> Middlebox<L> {
                 && occupancy.port_of(&self.plan, &Forward::new(wish.protocol, it, inside))
                     != ForwardedPort::Taken
         });
-        Ok(suggested.map_or(drawn.map(|(external, _)| external), Ok)?)
+        suggested.map_or(drawn.map(|(external, _)| external), Ok)
     }
 
-    /// Ends those of a subscriber and a protocol that NAT-PMP has made.
+    /// Ends those of a subscriber and a protocol that NAT-PMP has made. It fails if any other mapping or forward is left.
     pub(super) fn end_leases(
         &self,
         state: &mut State<'_, L>,
@@ -153,17 +177,19 @@ impl<L: Layout> Middlebox<L> {
             }
             state.end_step();
         }
-        Ok(Granted::NOTHING)
+        let is_any_left = state.derived().leases_of(subscriber).any(|it| it.protocol == protocol)
+            || self.plan.nat.as_ref().is_some_and(|nat| nat.reserved.forwards_to(subscriber, protocol));
+        if is_any_left { Err(Failure::NotAuthorized) } else { Ok(Granted::NOTHING) }
     }
 
-    /// Ends the lease with the ends of `record`, and returns whether there was one.
+    /// Takes away the lease with the ends of `record`, and returns whether there was one.
     pub(super) fn revoke(&self, state: &mut State<'_, L>, record: &Flow<L>) -> bool {
         let ends = record.as_ipv4();
         let found = record_of(state, Forward::new(ends.protocol(), ends.external(), ends.inside()));
-        found
-            .filter(|(_, it)| it.is_lease())
-            .map(|(slot, record)| replace_lease(state, slot, record, None))
-            .is_some()
+        let Some((slot, record)) = found.filter(|(_, it)| it.is_lease()) else { return false };
+        replace_lease(state, slot, record, None);
+        pcp_clients::forget(state, *ends.inside().ip());
+        true
     }
 
     /// The lease that has the subscriber's end of a packet from `side`, in a shard that has any.
@@ -174,6 +200,9 @@ impl<L: Layout> Middlebox<L> {
         protocol: Protocol,
         end: SocketAddrV4,
     ) -> Option<Forward> {
-        state.derived().lease_at(side, protocol, end).filter(|it| self.may_lease(state, *it.inside.ip()))
+        state
+            .derived()
+            .lease_at(side, protocol, end)
+            .filter(|it| self.plan.may_lease(state.shard(), *it.inside.ip()))
     }
 }

@@ -53,7 +53,10 @@ impl<L: Layout> Middlebox<L> {
             return Ok(None);
         }
         let Some(remote) = headers.source.ipv4() else { return Ok(self.prefix_used_by(packet)) };
-        let session = mapping::of(state, headers.protocol(), inside).and_then(|(_, mapping)| mapping.nat64());
+        let session = match self.ftp_invitation(state, headers) {
+            Some((_, invitation)) => invitation.nat64(),
+            None => mapping::of(state, headers.protocol(), inside).and_then(|(_, mapping)| mapping.nat64()),
+        };
         let prefix = session.and_then(|it| self.plan.nat64_prefix_for(*remote.ip(), it.prefix));
         prefix.map(Some).ok_or(DropReason::Untranslatable)
     }
@@ -71,7 +74,8 @@ impl<L: Layout> Middlebox<L> {
             && match (side, found) {
                 (Side::Inside, _) => flow::is_nat64(headers) && Realm::of(headers.source).is_none(),
                 (Side::Outside, Some(slot)) => state.get(slot).nat64().is_some(),
-                (Side::Outside, None) => mapping::inviter(self, state, headers)
+                (Side::Outside, None) => self
+                    .inviter(state, headers)
                     .is_some_and(|it| it.ipv4().is_none() && Realm::of(it).is_none()),
             }
     }

@@ -16,7 +16,7 @@ use crate::{DropReason, Flow, Layout, State, SubscriberId, SubscriberName, mappi
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Place {
     Vacant,
-    /// That which it has, or that of an ended flow with the same two ends.
+    /// That which it has, or that of its invitation or of an ended flow with the same two ends.
     Inherited(Slot),
     /// Nowhere yet: its SYN must [wait](super::waiting).
     Waiting,
@@ -79,18 +79,31 @@ impl<L: Layout> Middlebox<L> {
         state: &mut State<'_, L>,
         side: Side,
         headers: &Headers<L::End>,
-        mut ended: Option<(Slot, Flow<L>)>,
+        ended: Option<(Slot, Flow<L>)>,
     ) -> Result<Allowed<L>, DropReason> {
         let inside = match ended {
             // A SYN that replaces a connection has been admitted already.
             Some((_, ended)) if self.is_live(state, &ended) => ended.inside(),
             _ => self.inside_end(state, side, headers)?,
         };
+        self.clear_way(state, side, headers.protocol(), inside, ended)
+    }
+
+    /// For a flow that they allow: checks that they are today's, and ends the sleepers that it should not have to meet.
+    #[inline(always)]
+    pub(super) fn clear_way(
+        &mut self,
+        state: &mut State<'_, L>,
+        side: Side,
+        protocol: Protocol,
+        inside: L::End,
+        mut ended: Option<(Slot, Flow<L>)>,
+    ) -> Result<Allowed<L>, DropReason> {
         self.check_policy()?;
         if state.has_sleepers() {
             match ended {
-                None => _ = self.give_way_ahead(state, side, headers.protocol(), inside, None),
-                some => ended = self.give_way_ahead(state, side, headers.protocol(), inside, some),
+                None => _ = self.give_way_ahead(state, side, protocol, inside, None),
+                some => ended = self.give_way_ahead(state, side, protocol, inside, some),
             }
         }
         Ok(Allowed { inside, ended })
@@ -107,21 +120,35 @@ impl<L: Layout> Middlebox<L> {
         reason: DropReason,
         packet: &[u8],
     ) -> Result<(Flow<L>, Place), DropReason> {
-        if side == Side::Inside
-            && self.admit_to_room(state, side, headers, allowed).is_ok()
-            && self.reclaim_port(state, headers, allowed, reason)
-            && let Ok(opened) = self.open_if_there_is_room(state, side, headers, allowed, packet)
-        {
-            return Ok(opened);
-        }
-        let opened = match state.has_sleepers() {
-            true => self.open_among_sleepers(state, (side, headers), allowed, reason, packet),
-            false => Err(reason),
-        };
+        let opened = self.in_freed_room(state, (side, headers), allowed, reason, |this, state| {
+            this.open_if_there_is_room(state, side, headers, allowed, packet)
+        });
         if opened.is_err() && side == Side::Inside {
             self.complain(state, side, packet, Complaint::HostUnreachable, allowed.inside, false);
         }
         opened
+    }
+
+    /// Has those give way to whatever was refused for this `reason`, and makes another `attempt` at it.
+    pub(super) fn in_freed_room<T>(
+        &mut self,
+        state: &mut State<'_, L>,
+        (side, headers): (Side, &Headers<L::End>),
+        allowed: Allowed<L>,
+        reason: DropReason,
+        mut attempt: impl FnMut(&mut Self, &mut State<'_, L>) -> Result<T, DropReason>,
+    ) -> Result<T, DropReason> {
+        if side == Side::Inside
+            && self.admit_to_room(state, side, headers, allowed).is_ok()
+            && self.reclaim_port(state, headers, allowed, reason)
+            && let Ok(opened) = attempt(self, state)
+        {
+            return Ok(opened);
+        }
+        match state.has_sleepers() {
+            true => self.open_among_sleepers(state, (side, headers), allowed, reason, attempt),
+            false => Err(reason),
+        }
     }
 
     /// Admits a flow to the room that it needs, and maps it. If it fails it has changed nothing, and can be tried again once there is more room.
@@ -157,11 +184,12 @@ impl<L: Layout> Middlebox<L> {
         Ok(inviter.unwrap_or(local))
     }
 
-    /// The inside end whose mapping or forward lets a packet from outside open a flow.
+    /// The inside end whose mapping, forward or invitation lets a packet from outside open a flow.
     #[inline]
     pub(super) fn inviter(&self, state: &mut State<'_, L>, headers: &Headers<L::End>) -> Option<L::End> {
         mapping::inviter(self, state, headers)
             .or_else(|| Some(self.usable_forward(state, Side::Outside, headers)?.inside.into()))
+            .or_else(|| self.inviter_by_gateway(state, headers))
             .filter(|&inside| self.serves(state, self.plan.subscriber_at(inside)))
     }
 
@@ -178,7 +206,7 @@ impl<L: Layout> Middlebox<L> {
     #[inline(never)]
     pub(super) fn admit_again(
         &self,
-        state: &State<'_, L>,
+        state: &mut State<'_, L>,
         side: Side,
         syn: &Headers<L::End>,
         flow: &Flow<L>,
@@ -186,7 +214,10 @@ impl<L: Layout> Middlebox<L> {
         if !self.serves(state, flow.subscriber()) {
             return Err(DropReason::NoFlow);
         }
-        self.admit(side, syn, self.inviter_on(state, flow))
+        let is_invited = side == Side::Outside
+            && flow.shares_port()
+            && self.grant_to_caller(state, syn, flow.inside()).is_ok();
+        self.admit(side, syn, is_invited.then(|| flow.inside()))
     }
 
     /// Whether a packet may open a flow, if there is room. One from outside has an `inviter` if the NAT's filtering lets it in to that end.
@@ -227,8 +258,16 @@ impl<L: Layout> Middlebox<L> {
         if side == Side::Outside {
             ended = ended_for_caller(self, state, headers, inside, ended)?;
         }
-        let is_called = side == Side::Outside && self.is_called(state, headers, inside);
         let (subscriber, replaced) = (self.plan.subscriber_name_at(inside), ended.as_ref().map(|(_, it)| it));
+        // The call takes the room that its invitation has.
+        if side == Side::Outside
+            && replaced.is_none_or(|it| it.external() != headers.destination)
+            && self.ftp_invitation(state, headers).is_some()
+        {
+            self.check_room_in_log(state, side, self.plan.class_of(subscriber.id()))?;
+            return Ok(Admitted { inside, subscriber, ended, metered: None });
+        }
+        let is_called = side == Side::Outside && self.is_called(state, headers, inside);
         let metered = self.check_room(state, side, headers, subscriber.id(), replaced, is_called)?;
         if side == Side::Outside && !self.inbound_may_reach(state, headers, inside) {
             return Err(DropReason::InboundShare);
@@ -268,6 +307,13 @@ impl<L: Layout> Middlebox<L> {
             }
             (Grant::Inherited, Some((slot, ended))) => {
                 Ok((ended.reopened_by(side, headers).with_nat64_prefix(prefix), Place::Inherited(slot)))
+            }
+            (Grant::Invitation(slot), _) if side == Side::Outside => {
+                let flow = state.get(slot).called_by(headers).with_nat64_prefix(prefix);
+                if let Some((slot, _)) = ended {
+                    self.make_way(state, slot, &flow);
+                }
+                Ok((flow, Place::Inherited(slot)))
             }
             (_, Some((_, ended))) if ended.holds_port() && state.vacancies() == 0 => {
                 Err(DropReason::TableFull)

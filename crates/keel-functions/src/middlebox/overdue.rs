@@ -7,6 +7,7 @@ use keel_packet::{Endpoint, Headers, Transport};
 use keel_state::{Cut, Side, Slot, Vitality};
 
 use super::Middlebox;
+use crate::flow::Sharer;
 use crate::{DropReason, Flow, Layout, Note, Realm, State, block_log, former, mapping};
 
 impl<L: Layout> Middlebox<L> {
@@ -39,12 +40,12 @@ impl<L: Layout> Middlebox<L> {
             && self.infrastructure.check(flow.inside().address(), flow.remote().address()).is_ok()
     }
 
-    /// Whether a flow shares a port that it would not be given today: that of a forward which has been removed, or of a mapping of
+    /// Whether a flow shares a port that it would not be given today: that of a forward or a lease which has gone, or of a mapping of
     /// another kind, unless flows that are awake keep that anyway.
     pub(super) fn has_outdated_port(&self, state: &State<'_, L>, flow: &Flow<L>) -> bool {
         let listed = state.derived().listed(flow);
-        if !flow.shares_port() || listed.is_marked_as_forwarded() {
-            return flow.shares_port() && !self.plan.lists_forward(flow.as_ipv4());
+        if listed.listed_sharer() != Some(Sharer::Mapping) {
+            return flow.shares_port() && !self.plan.keeps_port_open(state.shard(), &listed);
         }
         let filtering = self.plan.class_of(flow.subscriber()).translation.map(|it| it.filtering);
         mapping::peek(state, flow).is_some_and(|it| {

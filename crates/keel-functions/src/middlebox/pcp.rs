@@ -2,55 +2,15 @@
 //! that a failure could undo.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Duration;
 
-use keel_packet::tcp::{Kind, Segment};
-use keel_packet::{Endpoint, Headers, Protocol, Transport, ipv4, udp};
-use keel_state::{ShardTime, Side, Slot};
+use keel_packet::{Endpoint, Headers, ipv4, udp};
+use keel_state::Side;
 
 use super::Middlebox;
-use crate::flow::{Class, Typed, contents};
+use super::placeholder::Wanted;
 use crate::pacer::Budget;
 use crate::pcp::{self, Failure, Granted, Message, Request, Wish};
-use crate::{DropReason, Flow, Layout, Note, Realm, State, flow};
-
-/// The record of a shard's epoch has a permit's class, and this number for a protocol.
-const EPOCH: u8 = 4;
-/// It counts on this often, long before the shard's clock wraps.
-const REVIEW: Duration = Duration::from_secs(60);
-
-contents! {
-    /// For how long a shard has had its state, as far as any client knows. It is lost exactly when the mappings are.
-    struct Epoch {
-        unused: u64,
-        /// As of [`REVIEW`] before the deadline.
-        age_ms: u64,
-        deadline: ShardTime,
-        also_unused: [u32; 6],
-    }
-}
-
-impl Epoch {
-    fn age_ms_at(self, now: ShardTime) -> u64 {
-        self.age_ms + now.after(REVIEW).millis_since(self.deadline).max(0) as u64
-    }
-}
-
-impl<L: Layout> Flow<L> {
-    pub(super) fn is_pcp_epoch(&self) -> bool {
-        self.class() == Class::Permit && self.protocol_number() == EPOCH
-    }
-}
-
-/// The first request begins it. `None` if there is no room for that.
-fn epoch_s<L: Layout>(state: &mut State<'_, L>) -> Option<u32> {
-    let keys = Flow::aside(Class::Permit, EPOCH, [Granted::NOTHING.external; 3]);
-    if let Some((_, record)) = Typed::<Epoch, L>::find(state, Side::Inside, &keys) {
-        return Some((record.contents().age_ms_at(state.now()) / 1000) as u32);
-    }
-    let epoch = Epoch { unused: 0, age_ms: 0, deadline: state.now().after(REVIEW), also_unused: [0; 6] };
-    state.insert(&Typed::new(keys, epoch)).map(|_| 0)
-}
+use crate::{DropReason, Layout, Note, Realm, State};
 
 impl From<DropReason> for Failure {
     fn from(reason: DropReason) -> Self {
@@ -82,16 +42,24 @@ impl<L: Layout> Middlebox<L> {
         if !self.pacer.allows(state.shard(), Side::Inside, Budget::Pcp, subscriber, state.now()) {
             return Err(DropReason::RateLimit);
         }
-        let epoch_s = epoch_s(state);
-        let outcome = message.request(*from.ip()).and_then(|request| match request {
-            _ if epoch_s.is_none() => Err(Failure::NoResources),
+        let (client, request) = (*from.ip(), message.request(*from.ip()));
+        let is_served = realm.is_none() && self.plan.may_lease(state.shard(), client);
+        let mut outcome = request.and_then(|request| match request {
             Request::Announce => Ok(Granted::NOTHING),
-            _ if realm.is_some() || !self.may_lease(state, *from.ip()) => Err(Failure::NotAuthorized),
-            Request::Address => self.address_for(state, *from.ip()),
-            Request::Map(wish) => self.lease(state, headers, *from.ip(), wish),
-            Request::UnmapAll(protocol) => self.end_leases(state, *from.ip(), protocol),
-            Request::Peer(wish, remote) => self.peer(state, headers, wish, remote, packet),
+            _ if !is_served => Err(Failure::NotAuthorized),
+            Request::Address => self.address_for(state, client),
+            Request::Map(wish) => self.lease(state, (headers, packet), client, wish),
+            Request::UnmapAll(protocol) => self.end_leases(state, client, protocol),
+            Request::Peer(wish, remote) => self.peer(state, (headers, packet), wish, remote),
         });
+        state.end_step();
+        // A flow may still be on an address that its subscriber has left.
+        let told =
+            outcome.ok().filter(|_| !matches!(request, Ok(Request::Peer(..)))).unwrap_or(Granted::NOTHING);
+        let epoch_s = is_served.then(|| self.epoch_s(state, client, *told.external.ip())).flatten();
+        if epoch_s.is_none() && request == Ok(Request::Address) {
+            outcome = outcome.and(Err(Failure::NoResources));
+        }
         self.notes.count(if outcome.is_ok() { Note::PcpRequestsGranted } else { Note::PcpRequestsRefused });
         let answer = message.answer(outcome, epoch_s.unwrap_or(0));
         let answer = [&udp::headers(to, from, answer.len())[..], &answer].concat();
@@ -116,48 +84,22 @@ impl<L: Layout> Middlebox<L> {
     fn peer(
         &mut self,
         state: &mut State<'_, L>,
-        request: &Headers<L::End>,
+        request: (&Headers<L::End>, &[u8]),
         wish: Wish,
         remote: SocketAddrV4,
-        packet: &[u8],
     ) -> Result<Granted, Failure> {
-        let (mut headers, kind) = (*request, Kind::Syn { window_scale: None });
-        (headers.source, headers.destination) = (request.source.with_port(wish.inside_port), remote.into());
-        if wish.protocol == Protocol::Tcp {
-            headers.transport = Transport::Tcp(Segment {
-                kind,
-                sequence: 0,
-                acknowledgement: None,
-                window: 0,
-                payload_len: 0,
-            });
-        }
-        let found = state.find(flow::index_for(Side::Inside), flow::key_for::<L>(Side::Inside, &headers));
-        if !found.map(|slot| state.get(slot)).is_some_and(|it| self.is_live(state, &it)) {
-            self.inside_end(state, Side::Inside, &headers)?;
-            // No port is drawn to order.
-            let address = *self
-                .address_for(state, *headers.source.ipv4().ok_or(Failure::NotAuthorized)?.ip())?
-                .external
-                .ip();
-            if !wish.is_met_by(SocketAddrV4::new(address, 0)) {
-                return Err(Failure::CannotProvideExternal);
+        let wanted = Wanted::new(request, wish.protocol, wish.inside_port, remote.into());
+        let (flow, left_ms) = match self.prolong(state, &wanted)? {
+            Some(before) => (before, before.deadline.millis_since(state.now()).max(0) as u32),
+            None => {
+                let inside = self.inside_end(state, Side::Inside, &wanted.headers)?;
+                let next = self.address_for(state, *inside.ipv4().ok_or(Failure::NotAuthorized)?.ip())?;
+                // No port is drawn to order.
+                wish.check(next.external)?;
+                (self.open_wanted(state, &wanted)?, 0)
             }
-        }
-        let wanted = Duration::from_secs(wish.lifetime_s.max(1).into());
-        let flow = self.hold_open(state, headers, wanted, packet)?;
-        let lifetime_s = flow.deadline.millis_since(state.now()).max(0) as u32 / 1000;
-        Ok(Granted { external: flow.as_ipv4().external(), lifetime_s })
-    }
-
-    /// For the record of the epoch, when it is due. It goes when `[pcp]` has, as the leases do.
-    pub(super) fn review_epoch(&self, state: &mut State<'_, L>, slot: Slot, record: Flow<L>) {
-        if self.plan.pcp().is_none() {
-            return state.remove(slot);
-        }
-        let mut record = Typed::<Epoch, L>::of(record);
-        let epoch = record.contents_mut();
-        (epoch.age_ms, epoch.deadline) = (epoch.age_ms_at(state.now()), state.now().after(REVIEW));
-        state.update(slot, &record);
+        };
+        let lifetime_s = wish.lifetime_s.max(1).min(self.plan.idle_timeout(&flow).millis() / 1000);
+        Ok(Granted { external: flow.as_ipv4().external(), lifetime_s: lifetime_s.max(left_ms / 1000) })
     }
 }

@@ -5,11 +5,11 @@
 
 use std::net::SocketAddrV4;
 
-use keel_packet::{Headers, Protocol};
+use keel_packet::{Endpoint, Headers, Protocol};
 use keel_state::{Side, Slot, Store};
 
 use super::Middlebox;
-use crate::flow::Port;
+use crate::flow::{Port, Sharer};
 use crate::mapping::SharedPort;
 use crate::plan::Translation;
 use crate::{
@@ -28,6 +28,8 @@ pub(super) enum Grant {
     Mapping(SocketAddrV4, Filtering, Slot),
     /// A free port for a new mapping. A resting one that its inside end may not have again is in this slot.
     NewMapping(Translation, Option<Slot>),
+    /// The [invitation](super::invitations) in this slot, whose record it takes too.
+    Invitation(Slot),
     /// A free port for itself.
     Own(Translation),
 }
@@ -59,6 +61,7 @@ impl<L: Layout> Middlebox<L> {
             Grant::Own(translation) => {
                 ended.holds_port() && self.may_have_port_again(state, translation, ended)
             }
+            Grant::Invitation(_) => ended.external() == headers.destination,
             Grant::Inherited | Grant::NewMapping(..) => false,
         };
         Ok(if has_it { Grant::Inherited } else { grant })
@@ -67,7 +70,7 @@ impl<L: Layout> Middlebox<L> {
     /// A record as commands see it, with [what the policy asks](crate::Plan::has_outdated_mapping) of the port that it shares.
     pub fn listed(&self, store: &Store<Flow<L>, Occupancy>, record: &Flow<L>) -> Flow<L> {
         let listed = store.derived().listed(record);
-        if !record.shares_port() {
+        if listed.listed_sharer() != Some(Sharer::Mapping) {
             return listed;
         }
         let filtering = self.plan.class_of(record.subscriber()).translation.map(|it| it.filtering);
@@ -97,10 +100,17 @@ impl<L: Layout> Middlebox<L> {
         inside: L::End,
     ) -> Result<Grant, DropReason> {
         let Some(translation) = self.plan.translation(side, headers) else { return Ok(Grant::Untranslated) };
-        if let Some(forward) = self.usable_forward(state, side, headers) {
+        if side == Side::Outside {
+            return self.grant_to_caller(state, headers, inside);
+        } else if let Some(forward) = self.usable_forward(state, side, headers) {
             return Ok(Grant::Forward(forward));
         }
-        if headers.protocol().is_tunnel() || side == Side::Inside && !translation.shares_ports() {
+        let translation = match self.plan.gateway_for(inside, headers.protocol(), headers.destination.port())
+        {
+            Some(gateway) => self.for_gateway(translation, gateway),
+            None => translation,
+        };
+        if headers.protocol().is_tunnel() || !translation.shares_ports() {
             return Ok(Grant::Own(translation));
         }
         let Some((slot, mapping)) = mapping::of(state, headers.protocol(), inside) else {
@@ -115,6 +125,33 @@ impl<L: Layout> Middlebox<L> {
             false if !is_its_own => Err(DropReason::NoFlow),
             _ => Ok(Grant::Mapping(mapping.as_ipv4().external(), mapping.filtering(), slot)),
         }
+    }
+
+    /// By what the port that a packet from outside is for leads to an `inside` end today, if it does. The caller gets that port or none.
+    ///
+    /// This is all that a new connection needs on the ends of an earlier one. Any other flow also needs an [inviter](Self::inviter).
+    #[inline(never)]
+    pub(super) fn grant_to_caller(
+        &self,
+        state: &mut State<'_, L>,
+        headers: &Headers<L::End>,
+        inside: L::End,
+    ) -> Result<Grant, DropReason> {
+        let forward = self.usable_forward(state, Side::Outside, headers);
+        if let Some((slot, _)) = self.ftp_invitation(state, headers).filter(|(_, it)| it.inside() == inside) {
+            return Ok(Grant::Invitation(slot));
+        } else if let Some(forward) = forward.filter(|it| inside == it.inside.into()) {
+            return Ok(Grant::Forward(forward));
+        }
+        let (slot, mapping) = mapping::of(state, headers.protocol(), inside).ok_or(DropReason::NoFlow)?;
+        let translation = self.plan.class_of(mapping.subscriber()).translation;
+        let has_port = mapping.external() == headers.destination
+            && self.plan.has_subscriber_of(&mapping)
+            && (!mapping.is_resting()
+                || translation.is_some_and(|it| self.may_have_port_again(state, it, &mapping)));
+        has_port
+            .then(|| Grant::Mapping(mapping.as_ipv4().external(), mapping.filtering(), slot))
+            .ok_or(DropReason::NoFlow)
     }
 
     /// Whether a record's port is one that its subscriber could be given now: of the right kind, on the address that it keeps, and in
@@ -147,7 +184,7 @@ impl<L: Layout> Middlebox<L> {
     ) -> Result<Flow<L>, DropReason> {
         let records = 1 + mapping::RECORDS;
         let (external, filtering, found) = match grant {
-            Grant::Inherited | Grant::Untranslated => return Ok(flow),
+            Grant::Inherited | Grant::Untranslated | Grant::Invitation(_) => return Ok(flow),
             Grant::Forward(forward) => return self.with_forwarded_port(state, flow, forward),
             Grant::Own(translation) if protocol.is_tunnel() => {
                 return Ok(flow.with_port(Port::Own(self.take_port_for_tunnel(state, translation, flow)?)));

@@ -47,15 +47,17 @@ impl<L: Layout> Middlebox<L> {
         headers: &Headers<L::End>,
     ) -> Result<Sequel, DropReason> {
         let Transport::Tcp(segment) = &headers.transport else { return Ok(Sequel::GoesOn) };
-        let is_admitted = |flow: &Flow<L>| self.admit_again(state, side, headers, flow).is_ok();
+        let now = state.now();
         let in_time = |flow: &Flow<L>| {
             side == Side::Inside
-                || (-ANSWER_WITHIN_MS..=ANSWER_WITHIN_MS).contains(&self.plan.idle_ms(state.now(), flow))
+                || (-ANSWER_WITHIN_MS..=ANSWER_WITHIN_MS).contains(&self.plan.idle_ms(now, flow))
         };
         match former::track(flow, side, segment) {
             Verdict::Fits => Ok(Sequel::GoesOn),
-            Verdict::NewConnection if is_admitted(flow) => Ok(Sequel::Opens),
-            Verdict::StraySyn if is_admitted(flow) => {
+            Verdict::NewConnection if self.admit_again(state, side, headers, flow).is_ok() => {
+                Ok(Sequel::Opens)
+            }
+            Verdict::StraySyn if self.admit_again(state, side, headers, flow).is_ok() => {
                 self.check_policy()?;
                 // A connection that needs another external end cannot wait for an answer that goes to the old one.
                 if side == Side::Inside && !self.may_inherit(state, side, headers, flow) {

@@ -291,10 +291,7 @@ impl<L: Layout> Middlebox<L> {
                 Ok((self.open_by_answer(state, side, headers, &after)?, Place::Inherited(slot)))
             }
             Some(Known { sequel, slot, stored, after, wakes, .. }) if sequel.goes_on() => {
-                let needs_place = stored.counts_as_closed() || *wakes && stored.is_asleep();
-                if needs_place && !after.counts_as_closed() && !self.may_be_live(state, stored) {
-                    return Err(DropReason::Quota);
-                }
+                self.check_place(state, stored, after, *wakes)?;
                 Ok((*after, Place::Inherited(*slot)))
             }
             ended => self.open(state, side, headers, ended.map(|it| (it.slot, it.after)), packet),

@@ -61,8 +61,7 @@ impl<L: Layout> Middlebox<L> {
         // The filtering let it in when it came, though the mapping may have lost its last flow since.
         let inviter = match self.grant(state, Side::Outside, &syn, inside, None)? {
             Grant::Untranslated if inside == external => None,
-            Grant::Forward(forward) if inside == forward.inside.into() => Some(inside),
-            Grant::Mapping(port, ..) if external == port.into() => Some(inside),
+            Grant::Forward(_) | Grant::Mapping(..) | Grant::Invitation(_) => Some(inside),
             _ => return Err(DropReason::NoFlow),
         };
         self.plan.check_far_end(Side::Outside, external, syn.source.address())?;

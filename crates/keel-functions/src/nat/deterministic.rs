@@ -74,7 +74,10 @@ fn overflow_left(
     let (ports, range) = (occupancy.ports(), nat.blocks_within(own.ports()));
     let holding = occupancy.holding_for(nat, pool, own.subscriber.into(), Some(own.address()));
     let with_room = holding.into_iter().flat_map(|it| ports.blocks_with_room(it, protocol));
-    let unusable = with_room.filter(|it| !range.contains(it) && !may_use(nat, own, *it)).count();
+    let filled =
+        occupancy.blocks_filled_by_forwards(nat, own.subscriber.into(), (place, own.address()), protocol);
+    let unusable =
+        with_room.chain(filled).filter(|it| !range.contains(it) && !may_use(nat, own, *it)).count();
     let in_range = ports.free_blocks().count_taken_among(place, range);
     usize::from(block_limit)
         .saturating_sub(holding.map_or(0, |it| it.blocks()).saturating_sub(in_range + unusable))

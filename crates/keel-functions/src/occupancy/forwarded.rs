@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Range;
 
 use keel_packet::Protocol;
 use keel_state::Side;
 
 use super::Occupancy;
+use crate::flow::Sharer;
 use crate::mapping::ForwardRecord;
+use crate::plan::NatPlan;
 use crate::{Flow, Forward, Layout, Plan, SubscriberId};
 
 #[derive(Default)]
@@ -18,6 +21,8 @@ pub(super) struct Forwarded {
     pub lone_ports: BTreeMap<SocketAddrV4, u32>,
     /// By inside end and protocol, those that are leased.
     leases: BTreeMap<(SocketAddrV4, u8), Forward>,
+    /// By subscriber, the external address that PCP or NAT-PMP has told it.
+    told: BTreeMap<Ipv4Addr, Ipv4Addr>,
     /// How many of the records were made for flows from outside.
     pub for_callers: usize,
 }
@@ -61,6 +66,16 @@ impl Forwarded {
             if *protocols == 0 {
                 self.lone_ports.remove(&record.external());
             }
+        }
+    }
+
+    /// The same for the record of what a subscriber was told.
+    pub fn count_client(&mut self, record: &Flow, step: i32) {
+        let (subscriber, address) = (*record.inside().ip(), *record.external().ip());
+        if step > 0 {
+            self.told.insert(subscriber, address);
+        } else if self.told.get(&subscriber) == Some(&address) {
+            self.told.remove(&subscriber);
         }
     }
 
@@ -117,9 +132,44 @@ impl Occupancy {
         self.forwarded.leases.range(ends).map(|(_, &forward)| forward)
     }
 
-    /// Whether a flow shares the port of a forward that lasts only while the policy has it.
-    pub(crate) fn is_forwarded_by_policy(&self, flow: &Flow) -> bool {
-        self.is_forwarded(flow) && self.lease_at(Side::Outside, flow.protocol(), flow.external()).is_none()
+    /// What has the port of a flow that shares it.
+    pub(crate) fn sharer_of(&self, flow: &Flow) -> Sharer {
+        match self.is_forwarded(flow) {
+            true if self.lease_at(Side::Outside, flow.protocol(), flow.external()).is_some() => Sharer::Lease,
+            true => Sharer::Forward,
+            false => Sharer::Mapping,
+        }
+    }
+
+    /// How many subscribers have a record of what PCP or NAT-PMP has told them.
+    pub(crate) fn pcp_clients(&self) -> usize {
+        self.forwarded.told.len()
+    }
+
+    /// The external address that one of them was told last.
+    pub(crate) fn address_told_to(&self, subscriber: SubscriberId) -> Option<Ipv4Addr> {
+        self.forwarded.told.get(&subscriber.ipv4()?).copied().filter(|it| !it.is_unspecified())
+    }
+
+    /// How many blocks of an address, which comes after its place, could be given to anybody. Those that forwards keep could not.
+    pub(crate) fn free_blocks_on(&self, nat: &NatPlan, (place, address): (usize, Ipv4Addr)) -> usize {
+        let free = self.ports.free_blocks();
+        let unused =
+            |(blocks, _): &(Range<u16>, _)| blocks.len() - free.count_taken_among(place, blocks.clone());
+        free.count(place) - nat.kept_blocks.on(address).iter().map(unused).sum::<usize>()
+    }
+
+    /// The blocks of a subscriber's own forwards, in which it has every port of a `protocol`.
+    pub(crate) fn blocks_filled_by_forwards(
+        &self,
+        nat: &NatPlan,
+        subscriber: SubscriberId,
+        (place, address): (usize, Ipv4Addr),
+        protocol: Protocol,
+    ) -> impl Iterator<Item = u16> {
+        let own = nat.kept_blocks.on(address).iter().filter(move |&&(_, it)| subscriber.ipv4() == Some(it));
+        own.flat_map(move |(blocks, _)| self.ports.free_blocks().taken_among(place, blocks.clone()))
+            .filter(move |&block| self.ports.is_filled_by(subscriber, place, block, protocol))
     }
 
     /// Whether 1:1 NAT has given another subscriber's tunnels of this `protocol` an `external` address, and they may not have rested.
@@ -141,6 +191,6 @@ impl Occupancy {
 
     /// A copy of one of the shard's records that can be [judged](crate::Plan::forbids) without the others.
     pub fn listed<L: Layout>(&self, record: &Flow<L>) -> Flow<L> {
-        record.marked_as_forwarded(self.is_forwarded_by_policy(record.as_ipv4()))
+        record.listed_with(self.sharer_of(record.as_ipv4()))
     }
 }

@@ -69,8 +69,13 @@ impl FreeBlocks {
     }
 
     /// Whether less than a fifth of an address's blocks are free.
-    pub fn is_crowded(&self, address: usize) -> bool {
-        self.count(address) * 5 < self.per_address
+    fn is_crowded(&self, address: usize) -> bool {
+        self.are_few(self.count(address))
+    }
+
+    /// The same for an address with so many `free` ones.
+    pub fn are_few(&self, free: usize) -> bool {
+        free * 5 < self.per_address
     }
 
     pub fn any_is_crowded(&self) -> bool {

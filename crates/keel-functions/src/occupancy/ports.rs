@@ -13,7 +13,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, transmut
 
 use super::free_blocks::{FreeBlocks, WORD, nth_bit};
 use super::ring::{Linked, Links, Ring};
-use crate::SubscriberName;
+use crate::{SubscriberId, SubscriberName};
 
 const SPACES: usize = 3;
 
@@ -214,6 +214,19 @@ impl Ports {
     pub fn was_given_to(&self, subscriber: SubscriberName, address: usize, block: u16) -> bool {
         subscriber.id().ipv4().is_some()
             || self.block(address, block).0.holders_length == u16::from(subscriber.length())
+    }
+
+    /// Whether a subscriber has a block, and every port of a `protocol` in it.
+    pub(super) fn is_filled_by(
+        &self,
+        subscriber: SubscriberId,
+        address: usize,
+        block: u16,
+        protocol: Protocol,
+    ) -> bool {
+        let (head, _) = self.block(address, block);
+        head.holder == subscriber.folded().octets()
+            && usize::from(head.held[space_of(protocol)]) == self.block_size
     }
 
     /// A subscriber's blocks that have a free port, in the order that they are to be filled.

@@ -19,7 +19,7 @@ pub struct Usage {
     pub subscriber_share: f64,
     /// Blocks of ports that its addresses have, other than the retired ones.
     pub blocks: usize,
-    /// Those that belong to a subscriber.
+    /// Those that belong to a subscriber, or are kept for its forwards.
     pub blocks_taken: usize,
     /// The share of its blocks that is taken on the address with the most.
     pub fullest_address: f64,
@@ -36,7 +36,7 @@ pub struct PoolUsage {
     pub addresses: usize,
     /// The blocks of ports that those have.
     pub blocks: usize,
-    /// Those that belong to a subscriber.
+    /// Those that belong to a subscriber, or are kept for its forwards.
     pub blocks_taken: usize,
     /// The share of its blocks that is taken on the address with the most.
     pub fullest_address: f64,
@@ -93,8 +93,9 @@ impl Occupancy {
         shard: ShardId,
     ) -> impl Iterator<Item = (&'a str, PoolUsage)> {
         let free = self.ports.free_blocks();
-        let of_address = move |(place, _)| {
-            let (blocks, blocks_taken) = (free.per_address(), free.per_address() - free.count(place));
+        let of_address = move |nat, address| {
+            let blocks = free.per_address();
+            let blocks_taken = blocks - self.free_blocks_on(nat, address);
             PoolUsage {
                 addresses: 1,
                 blocks,
@@ -104,12 +105,12 @@ impl Occupancy {
         };
         plan.nat.iter().flat_map(move |nat| {
             nat.pools.names().map(move |(pool, name)| {
-                let offered = self.places_in_use(nat, pool, shard).map(of_address);
+                let offered = self.places_in_use(nat, pool, shard).map(|it| of_address(nat, it));
                 // Those who are on a retired address stay, so its blocks are still their limit.
                 let draining =
                     self.draining(nat, shard).filter(|&(_, address)| nat.pools.of(address) == pool);
                 let draining = draining.map(|it| PoolUsage {
-                    fullest_address: of_address(it).fullest_address,
+                    fullest_address: of_address(nat, it).fullest_address,
                     ..PoolUsage::default()
                 });
                 (name, offered.chain(draining).fold(PoolUsage::default(), Add::add))

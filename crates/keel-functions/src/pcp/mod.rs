@@ -10,7 +10,7 @@ use keel_packet::Protocol;
 /// Where a server takes requests.
 pub(crate) const PORT: u16 = 5351;
 
-/// What shows that a request is from the client that made a mapping. NAT-PMP's is all zeros.
+/// What shows that a request is from the client that made a mapping.
 pub(crate) type Nonce = [u8; 12];
 
 /// What a sound request asks for.
@@ -37,7 +37,8 @@ pub(crate) struct Wish {
     /// Whether no other external end will do.
     pub insists: bool,
     pub lifetime_s: u32,
-    pub nonce: Nonce,
+    /// NAT-PMP has none, and its mappings have zeros.
+    pub nonce: Option<Nonce>,
 }
 
 impl Wish {
@@ -45,6 +46,11 @@ impl Wish {
     pub fn is_met_by(&self, external: SocketAddrV4) -> bool {
         [Ipv4Addr::UNSPECIFIED, *external.ip()].contains(self.suggested.ip())
             && [0, external.port()].contains(&self.suggested.port())
+    }
+
+    /// Whether `external` will do.
+    pub fn check(&self, external: SocketAddrV4) -> Result<(), Failure> {
+        (!self.insists || self.is_met_by(external)).then_some(()).ok_or(Failure::CannotProvideExternal)
     }
 }
 
@@ -60,20 +66,24 @@ impl Granted {
     pub const NOTHING: Self = Self { external: SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0), lifetime_s: 0 };
 }
 
-/// Why one is refused, by PCP's result codes (section 7.4).
+/// Why one is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Failure {
-    UnsupportedVersion = 1,
-    NotAuthorized = 2,
-    MalformedRequest = 3,
-    UnsupportedOpcode = 4,
-    UnsupportedOption = 5,
-    MalformedOption = 6,
-    NoResources = 8,
-    UnsupportedProtocol = 9,
-    OverQuota = 10,
-    CannotProvideExternal = 11,
-    AddressMismatch = 12,
+    UnsupportedVersion,
+    NotAuthorized,
+    /// The mapping is another client's, and lasts for so long.
+    Anothers {
+        left_s: u32,
+    },
+    MalformedRequest,
+    UnsupportedOpcode,
+    UnsupportedOption,
+    MalformedOption,
+    NoResources,
+    UnsupportedProtocol,
+    OverQuota,
+    CannotProvideExternal,
+    AddressMismatch,
 }
 
 /// A datagram that calls for an answer.

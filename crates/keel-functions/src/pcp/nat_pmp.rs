@@ -30,7 +30,7 @@ pub(super) fn read(bytes: &[u8]) -> Result<Request, Failure> {
             suggested,
             insists: false,
             lifetime_s,
-            nonce: [0; 12],
+            nonce: None,
         })),
     }
 }

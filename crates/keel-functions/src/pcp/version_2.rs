@@ -18,7 +18,6 @@ const IS_ANSWER: u8 = 0x80;
 const PREFER_FAILURE: u8 = 2;
 /// Options from this code on may be ignored.
 const OPTIONAL: u8 = 128;
-/// How long a client should take an error to last.
 const SHORT_ERROR_S: u32 = 30;
 const LONG_ERROR_S: u32 = 1800;
 
@@ -95,16 +94,22 @@ pub(super) fn read(bytes: &[u8], client: Ipv4Addr) -> Result<Request, Failure> {
         None => Err(Failure::UnsupportedProtocol),
         Some(_) if inside_port == 0 && header.opcode == PEER => Err(Failure::MalformedRequest),
         // That asks for all ports.
-        Some(_) if inside_port == 0 => Err(Failure::NotAuthorized),
+        Some(_) if inside_port == 0 => Err(Failure::UnsupportedProtocol),
         Some(protocol) => Ok(protocol),
     }?;
-    // An address of IPv6 can only be had from IPv6.
-    let address = ipv4_in(mapping.external_address)
-        .or((mapping.external_address == [0; 16]).then_some(Ipv4Addr::UNSPECIFIED));
+    // An address of IPv6 can only be had from IPv6. A mere hint is no reason to fail (section 11.3).
+    let may_ignore = mapping.external_address == [0; 16] || header.opcode == MAP && !prefers_failure;
+    let address = ipv4_in(mapping.external_address).or(may_ignore.then_some(Ipv4Addr::UNSPECIFIED));
     let suggested =
         SocketAddrV4::new(address.ok_or(Failure::CannotProvideExternal)?, mapping.external_port.get());
-    let wish =
-        Wish { protocol, inside_port, suggested, insists: prefers_failure, lifetime_s, nonce: mapping.nonce };
+    let wish = Wish {
+        protocol,
+        inside_port,
+        suggested,
+        insists: prefers_failure,
+        lifetime_s,
+        nonce: Some(mapping.nonce),
+    };
     if header.opcode == MAP {
         let is_senseless = prefers_failure && (suggested.port() == 0 || lifetime_s == 0);
         return if is_senseless { Err(Failure::MalformedOption) } else { Ok(Request::Map(wish)) };
@@ -132,17 +137,29 @@ fn prefers_failure(mut options: &[u8], opcode: u8) -> Result<bool, Failure> {
     Ok(does)
 }
 
+/// A failure's code (section 7.4), and how long a client should take it to last.
+fn result_and_lifetime_s(failure: Failure) -> (u8, u32) {
+    match failure {
+        Failure::UnsupportedVersion => (1, LONG_ERROR_S),
+        Failure::NotAuthorized => (2, LONG_ERROR_S),
+        Failure::Anothers { left_s } => (2, left_s),
+        Failure::MalformedRequest => (3, LONG_ERROR_S),
+        Failure::UnsupportedOpcode => (4, LONG_ERROR_S),
+        Failure::UnsupportedOption => (5, LONG_ERROR_S),
+        Failure::MalformedOption => (6, LONG_ERROR_S),
+        Failure::NoResources => (8, SHORT_ERROR_S),
+        Failure::UnsupportedProtocol => (9, LONG_ERROR_S),
+        Failure::OverQuota => (10, SHORT_ERROR_S),
+        Failure::CannotProvideExternal => (11, SHORT_ERROR_S),
+        Failure::AddressMismatch => (12, LONG_ERROR_S),
+    }
+}
+
 /// An error repeats the request. A success has only the options that were heeded.
 pub(super) fn answer(request: &[u8], outcome: Result<Granted, Failure>, epoch_s: u32) -> Vec<u8> {
     let (opcode, mut answer) = (request[1], request[..request.len().min(LONGEST)].to_vec());
     answer.resize(answer.len().next_multiple_of(4).max(HEADER_LEN), 0);
-    let (result, lifetime_s) = match outcome {
-        Ok(granted) => (0, granted.lifetime_s),
-        Err(it @ (Failure::NoResources | Failure::OverQuota | Failure::CannotProvideExternal)) => {
-            (it as u8, SHORT_ERROR_S)
-        }
-        Err(other) => (other as u8, LONG_ERROR_S),
-    };
+    let (result, lifetime_s) = outcome.map_or_else(result_and_lifetime_s, |granted| (0, granted.lifetime_s));
     let client = (u128::from(epoch_s) << 96).to_be_bytes();
     let header = Header {
         version: VERSION,

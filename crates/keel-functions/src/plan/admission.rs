@@ -6,11 +6,12 @@ use keel_packet::{Endpoint, Protocol, ip};
 use keel_state::{ShardId, Side};
 
 use super::Plan;
-use crate::{DropReason, Flow, Layout, Realm};
+use crate::flow::Sharer;
+use crate::{DropReason, Flow, Gateway, Layout, Realm};
 
 impl Plan {
-    /// Whether a packet from `side` may open a flow, given its source and destination. One from outside has an `inviter` if a mapping
-    /// or a forward lets it in to that end. `on_hit` is as in [`judge`](Self::judge).
+    /// Whether a packet from `side` may open a flow, given its source and destination. One from outside has an `inviter` if a mapping,
+    /// a forward or an invitation lets it in to that end. `on_hit` is as in [`judge`](Self::judge).
     #[inline(always)]
     pub(crate) fn admits<E: Endpoint>(
         &self,
@@ -33,28 +34,38 @@ impl Plan {
     }
 
     /// Whether a flow could not open now as it is. It must be as its `shard` [lists](crate::Occupancy::listed) it. Of a flow with
-    /// several TCP connections, this judges the one that has the record. A lease is forbidden only in a shard that its subscriber has left.
+    /// several TCP connections, this judges the one that has the record. A lease is forbidden if its subscriber may have none.
     pub fn forbids<L: Layout>(&self, shard: ShardId, flow: &Flow<L>) -> bool {
-        let is_left_behind = self.has_elsewhere(flow.subscriber(), shard);
-        if is_left_behind || flow.is_lease() {
-            return is_left_behind;
+        if self.has_elsewhere(flow.subscriber(), shard) {
+            return true;
+        } else if flow.is_lease() {
+            return !self.may_lease(shard, *flow.as_ipv4().inside().ip());
         }
         let (side, protocol) = (flow.client(), flow.protocol());
         let (ends, inviter) = match side {
             Side::Inside => ([flow.inside(), flow.remote()], None),
-            Side::Outside => ([flow.remote(), flow.external()], self.inviter_on(flow)),
+            Side::Outside => {
+                ([flow.remote(), flow.external()], self.keeps_port_open(shard, flow).then(|| flow.inside()))
+            }
         };
         !self.has_subscriber_of(flow)
             || flow.nat64().is_some_and(|session| !self.offers_nat64_by(session.prefix))
             || self.check_far_end(side, flow.inside(), flow.remote().address()).is_err()
-            || self.admits(side, protocol, ends, inviter, |_| {}).is_err()
+            || match flow.is_invitation() {
+                true => !self.lets_server_call(flow.remote(), [flow.inside(), flow.external()]),
+                false => self.admits(side, protocol, ends, inviter, |_| {}).is_err(),
+            }
     }
 
-    /// The inside end of a listed `flow`, if the outside may open a flow on its ports: they are a mapping's, or a forward's that the
-    /// policy still has.
-    pub(crate) fn inviter_on<L: Layout>(&self, flow: &Flow<L>) -> Option<L::End> {
-        let is_gone = flow.is_marked_as_forwarded() && !self.lists_forward(flow.as_ipv4());
-        (flow.shares_port() && !is_gone).then(|| flow.inside())
+    /// Whether the policy still has what could let a caller in on the port of a listed `flow`.
+    pub(crate) fn keeps_port_open<L: Layout>(&self, shard: ShardId, flow: &Flow<L>) -> bool {
+        match flow.listed_sharer() {
+            Some(Sharer::Mapping) => true,
+            Some(Sharer::Lease) if self.may_lease(shard, *flow.as_ipv4().inside().ip()) => true,
+            Some(Sharer::Forward | Sharer::Lease) => self.lists_forward(flow.as_ipv4()),
+            // Only FTP's invitations give a caller a port of its own.
+            None => flow.holds_port() && self.has_gateway(flow.subscriber(), Gateway::Ftp),
+        }
     }
 
     /// Whether a record's external end is forwarded to its inside one.

@@ -111,7 +111,7 @@ impl Classes {
             translation: pools.map(|_| translation.checked("nat", false)).transpose()?,
             quotas: Quotas::new("subscribers", usual.flow_limit, usual.closed_limit, usual.new_flows_per_s)?,
             logs_flows: check_log_flows("subscribers", usual.log_flows, settings)?,
-            timeouts: IdleTimeouts::new("timeouts", &settings.timeouts)?.into(),
+            timeouts: IdleTimeouts::new("timeouts", &settings.timeouts)?.for_gateways(settings).into(),
             gateways: nat.gateways[..].into(),
             rules: None,
             members: Vec::new(),
@@ -256,7 +256,9 @@ impl Builder<'_> {
             return Ok(same.clone());
         }
         let timeouts = own.put_over(&self.settings.timeouts);
-        let timeouts = Arc::new(IdleTimeouts::new(&format!("{section}.timeouts"), &timeouts)?);
+        let timeouts = Arc::new(
+            IdleTimeouts::new(&format!("{section}.timeouts"), &timeouts)?.for_gateways(self.settings),
+        );
         self.timeouts.push((own.clone(), timeouts.clone()));
         Ok(timeouts)
     }

@@ -88,7 +88,7 @@ impl Plan {
     ) -> i64 {
         let age_of = |time_ms: u64| (calendar_ms as i64).saturating_sub_unsigned(time_ms);
         let if_set_by = |timeouts: &IdleTimeouts| {
-            let if_used_now = now.after(timeouts.of(flow.protocol(), flow));
+            let if_used_now = now.after(timeouts.of_flow(flow));
             i64::from(if_used_now.millis_since(flow.deadline)) + i64::from(flow.credit_ms())
         };
         let by_present = if_set_by(self.timeouts_of(flow));

@@ -9,6 +9,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use keel_state::{ShardId, Side};
 
 use super::check::error;
+use super::kept_blocks::KeptBlocks;
 use super::{NatPlan, Plan, SettingsError};
 use crate::{AddressRange, Forward};
 
@@ -72,6 +73,7 @@ impl Plan {
         let placed = Vec::from_iter(forwards.into_iter().filter(|it| self.is_placed(it)));
         let shards = Vec::from_iter(placed.iter().map(|it| self.shard_of_subscriber(*it.inside.ip())));
         if let Some(nat) = &mut self.nat {
+            nat.kept_blocks = KeptBlocks::new(nat, &placed);
             nat.reserved.forward(placed.into_iter().zip(shards));
         }
         Ok(self)

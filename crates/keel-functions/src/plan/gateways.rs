@@ -1,16 +1,24 @@
 //! Which packets are for a gateway, or for PCP.
 
-use std::net::IpAddr;
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr};
 
-use keel_packet::{Protocol, ipv4};
+use keel_packet::{Endpoint, Protocol, ipv4};
+use keel_state::{ShardId, Side};
 
 use super::check::{self, error};
-use super::{Plan, SettingsError, Translation};
+use super::{Plan, SettingsError};
 use crate::ftp::CONTROL_PORT;
-use crate::{Filtering, Gateway, Mapping, PcpSettings, Policy, SubscriberId};
+use crate::{Gateway, PcpSettings, Policy, PortSet, SubscriberId};
 
 /// Where TFTP's servers take requests.
-const TFTP_PORT: u16 = 69;
+pub(crate) const TFTP_PORT: u16 = 69;
+/// How long a server has to call.
+pub(crate) const INVITATION_MS: u32 = 60_000;
+/// Where FTP's servers usually call from.
+const DATA_PORT: u16 = 20;
+/// No command is put to the rules more often.
+const MOST_CALLING_PORTS: usize = 64;
 /// No port has this number.
 const NO_PORT: u32 = 1 << u16::BITS;
 /// RFC 6887, section 15.
@@ -22,14 +30,22 @@ const MOST_MAPPINGS: usize = 1024;
 #[derive(Debug)]
 pub(super) struct Gateways {
     control_port: u32,
-    has_any: bool,
+    has_ftp: bool,
+    has_tftp: bool,
+    /// One source port of each stretch that all rules treat alike.
+    calling_ports: Vec<u16>,
 }
 
 impl Gateways {
     pub fn new(policy: &Policy, has_nat: bool) -> Self {
         let [has_ftp, has_tftp] = [Gateway::Ftp, Gateway::Tftp].map(|it| has_nat && policy.has_gateway(it));
         let control_port = if has_ftp || policy.nat.had_ftp_gateway { CONTROL_PORT.into() } else { NO_PORT };
-        Self { control_port, has_any: has_ftp || has_tftp }
+        let of_classes = policy.subscribers.classes.iter().flat_map(|it| &it.rules);
+        let named = of_classes.chain(&policy.firewall.rules).flat_map(|it| &it.source_ports);
+        let edges = named.flat_map(PortSet::ranges).flat_map(|it| [*it.start(), it.end().saturating_add(1)]);
+        let calling_ports =
+            Vec::from_iter(BTreeSet::from_iter(edges.chain([1, DATA_PORT]).filter(|&it| it > 0)));
+        Self { control_port, has_ftp, has_tftp, calling_ports }
     }
 }
 
@@ -49,33 +65,52 @@ impl Plan {
         self.class_of(subscriber).gateways.contains(&gateway)
     }
 
-    /// The `translation` of a subscriber's flow to this remote `port`, such that the server can call back if a gateway says so.
     #[inline(always)]
-    pub(super) fn for_gateways(
+    pub(crate) fn has_gateway_for_any(&self, gateway: Gateway) -> bool {
+        match gateway {
+            Gateway::Ftp => self.gateways.has_ftp,
+            Gateway::Tftp => self.gateways.has_tftp,
+        }
+    }
+
+    /// The gateway for which the flow of an `inside` end to this remote `port` is an invitation, if any.
+    #[inline(always)]
+    pub(crate) fn gateway_for(
         &self,
-        translation: Translation,
-        subscriber: SubscriberId,
+        inside: impl Endpoint,
         protocol: Protocol,
         port: u16,
-    ) -> Translation {
-        if port > TFTP_PORT || !self.gateways.has_any {
-            return translation;
-        }
+    ) -> Option<Gateway> {
         let gateway = match (protocol, port) {
             (Protocol::Tcp, 0) => Gateway::Ftp,
             (Protocol::Udp, TFTP_PORT) => Gateway::Tftp,
-            _ => return translation,
+            _ => return None,
         };
-        match self.has_gateway(subscriber, gateway)
-            && translation.filtering == Filtering::AddressAndPortDependent
-        {
-            true => Translation {
-                mapping: Mapping::EndpointIndependent,
-                filtering: Filtering::AddressDependent,
-                ..translation
-            },
-            false => translation,
-        }
+        self.has_gateway(self.subscriber_at(inside), gateway).then_some(gateway)
+    }
+
+    /// Whether an FTP `server` may have a port that the rules let it call from, if it is invited to these ends.
+    pub(crate) fn lets_server_call<E: Endpoint>(&self, server: E, [inside, external]: [E; 2]) -> bool {
+        let admits = |&port: &u16| {
+            self.admits(
+                Side::Outside,
+                Protocol::Tcp,
+                [server.with_port(port), external],
+                Some(inside),
+                |_| {},
+            )
+            .is_ok()
+        };
+        let ports = &self.gateways.calling_ports;
+        self.has_gateway(self.subscriber_at(inside), Gateway::Ftp)
+            && (ports.len() > MOST_CALLING_PORTS || ports.iter().any(admits))
+    }
+
+    /// Whether a subscriber may have leases in a shard.
+    pub(crate) fn may_lease(&self, shard: ShardId, subscriber: Ipv4Addr) -> bool {
+        self.pcp().is_some()
+            && self.shard_of_inside(subscriber.into()) == Some(shard)
+            && self.class_of(subscriber).translation.is_some()
     }
 
     /// `[pcp]`.

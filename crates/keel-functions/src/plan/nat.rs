@@ -8,6 +8,7 @@ use keel_state::{ShardId, Side};
 
 use super::check::{self, error};
 use super::founding_pool::FoundingPool;
+use super::kept_blocks::KeptBlocks;
 use super::lanes::PoolLanes;
 use super::pools::{PoolId, Pools};
 use super::range_map::RangeMap;
@@ -41,6 +42,7 @@ pub(crate) struct NatPlan {
     bypass: Vec<Bypass>,
     /// Empty until the rest of the plan has been checked.
     pub reserved: Reserved,
+    pub kept_blocks: KeptBlocks,
 }
 
 impl NatPlan {
@@ -125,6 +127,7 @@ impl NatPlan {
             resting_limit: settings.resting_limit.unwrap_or(usize::MAX) / usize::from(shards),
             bypass: settings.bypass,
             reserved: Reserved::default(),
+            kept_blocks: KeptBlocks::default(),
         })
     }
 

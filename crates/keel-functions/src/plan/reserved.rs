@@ -113,6 +113,12 @@ impl Reserved {
         has_any(Protocol::Tcp) || has_any(Protocol::Udp) || self.holder_of_whole(address).is_some()
     }
 
+    /// Whether any of a subscriber's ports of a `protocol` is.
+    pub fn forwards_to(&self, subscriber: Ipv4Addr, protocol: Protocol) -> bool {
+        self.last_among(Side::Inside, subscriber, protocol, [0, u16::MAX]).is_some()
+            || self.whole_address_of(subscriber).is_some()
+    }
+
     /// The subscriber that 1:1 NAT gives an external address to.
     pub fn holder_of_whole(&self, external: Ipv4Addr) -> Option<Ipv4Addr> {
         self.one_to_one[Side::Outside as usize].get(&external).copied()

@@ -6,7 +6,8 @@ use keel_packet::Protocol;
 use keel_state::{ShardTime, Side, Timeout};
 
 use super::check::{self, SettingsError};
-use crate::{Flow, Layout, PortTimeout, Timeouts};
+use super::{INVITATION_MS, TFTP_PORT};
+use crate::{Flow, Gateway, Layout, PortTimeout, Settings, Timeouts};
 
 /// The resolution of a shard's time.
 const SHORTEST_S: f64 = 0.001;
@@ -56,6 +57,23 @@ impl IdleTimeouts {
         let longest =
             udp_ports.iter().map(|port| port.timeout).chain([tcp_transitory, icmp]).fold(tcp, Timeout::max);
         Ok(Self { tcp, tcp_transitory, icmp, udp: usual.timeout, udp_ports, longest })
+    }
+
+    /// With TFTP's gateway, a request is a query. Its server could otherwise prolong its own invitation.
+    pub(super) fn for_gateways(mut self, settings: &Settings) -> Self {
+        let of_classes = settings.subscribers.classes.iter().flat_map(|it| &it.gateways);
+        if of_classes.chain([&settings.nat.gateways]).any(|it| it.contains(&Gateway::Tftp)) {
+            let (port, usual) = (usize::from(TFTP_PORT), self.udp_ports[self.udp_ports.len() - 1]);
+            self.udp_ports.resize(self.udp_ports.len().max(port + 2), usual);
+            self.udp_ports[port].is_for_queries = true;
+        }
+        self
+    }
+
+    /// For any flow, even one that has had no packet.
+    pub fn of_flow<L: Layout>(&self, flow: &Flow<L>) -> Timeout {
+        let timeout = self.of(flow.protocol(), flow);
+        if flow.is_invitation() { timeout.min(Timeout::from_millis(INVITATION_MS)) } else { timeout }
     }
 
     /// The flow's `protocol` is given apart, since the packet path is compiled for each.

@@ -2,13 +2,14 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use keel_packet::Endpoint;
+use keel_packet::{Endpoint, Protocol};
 use keel_state::{ShardId, Side};
 
 use super::timeouts::IdleTimeouts;
 use super::{ClassPlan, NatPlan, Plan, Translation};
 use crate::firewall::Opening;
-use crate::{DropReason, Flow, Layout, SubscriberId};
+use crate::flow::Sharer;
+use crate::{DropReason, Flow, Gateway, Layout, SubscriberId};
 
 impl Plan {
     #[inline(always)]
@@ -48,14 +49,14 @@ impl Plan {
     pub fn has_outdated_mapping(&self, flow: &Flow<impl Layout>) -> bool {
         let (subscriber, external) = (flow.subscriber(), flow.as_ipv4().external());
         let would_give = |(nat, translation): (&NatPlan, Translation)| {
-            self.for_gateways(translation, subscriber, flow.protocol(), flow.remote().port()).shares_ports()
+            (translation.shares_ports()
+                || flow.is(Protocol::Udp) && self.has_gateway(subscriber, Gateway::Tftp))
                 && !flow.is_marked_with_old_filtering()
                 && nat.pools.of(*external.ip()) == translation.pool
                 && nat.reserved.address_of(subscriber).is_none_or(|it| it == *external.ip())
                 && !nat.is_kept_from(subscriber.ipv4(), external)
         };
-        flow.shares_port()
-            && !flow.is_marked_as_forwarded()
+        flow.listed_sharer() == Some(Sharer::Mapping)
             && !self.lists_forward(flow.as_ipv4())
             && !self.nat.as_ref().zip(self.class_of(subscriber).translation).is_some_and(would_give)
     }

@@ -138,10 +138,13 @@ fn a_command_opens_nothing_for_another_host_or_a_low_port_or_in_the_middle_of_a_
 
 #[test]
 fn a_call_needs_the_rules_and_a_command_needs_room() {
-    let mut control =
-        Control::new(&format!("{ON} firewall.rules = [{{ action = 'drop', direction = 'in' }}]"));
+    let rules = "{ action = 'drop', direction = 'in' }]";
+    assert_eq!(Control::new(&format!("{ON} firewall.rules = [{rules}")).say(1, PORT), Ok((1, PORT.into())));
+    let one_port = "{ action = 'accept', direction = 'in', protocol = 'tcp', source_ports = [2020] }";
+    let mut control = Control::new(&format!("{ON} firewall.rules = [{one_port}, {rules}"));
     let external = named(&control.say(1, PORT).unwrap().1);
     assert_eq!(control.call(with_port(FTP, 20), external), Err(Rule));
+    assert_eq!(control.call(with_port(FTP, 2020), external), Ok(with_port(CLIENT, 6000)));
     assert_eq!(Control::new(&format!("{ON} subscribers.flow_limit = 1")).say(1, PORT), Ok((1, PORT.into())));
 }
 
@@ -210,4 +213,218 @@ fn a_gateway_that_does_not_exist_or_would_do_nothing_is_refused() {
     assert!(error.to_string().contains("there is no gateway for `pptp`"), "{error}");
     let class = "subscribers.classes = [{ name = 'a', prefixes = ['100.64.0.7'], translate = false, gateways = ['ftp'] }]";
     assert!(Plan::new(settings(class), 1).unwrap_err().to_string().contains("gateways"));
+}
+
+const SHARED: &str = "nat.mapping = 'endpoint-independent'\n";
+const FULL_CONE: &str = "nat.mapping = 'endpoint-independent'\nnat.filtering = 'endpoint-independent'\n";
+const TFTP: SocketAddrV4 = SocketAddrV4::new(*SERVER.ip(), 69);
+const DATA: SocketAddrV4 = SocketAddrV4::new(*SERVER.ip(), 20);
+
+/// A control connection on which one command follows another.
+struct Client {
+    control: Control,
+    /// The next number of the client, as it and the server know it.
+    at: [usize; 2],
+}
+
+impl Client {
+    fn new(changes: &str) -> Self {
+        Self { control: Control::new(&format!("{ON}{changes}")), at: [1, 1] }
+    }
+
+    /// The end that the server is told for a `port`.
+    fn name(&mut self, port: u16) -> SocketAddrV4 {
+        let command = format!("EPRT |1|100.64.0.7|{port}|\r\n");
+        let (at, edited) = self.control.say(self.at[0], &command).unwrap();
+        assert_eq!(at, self.at[1]);
+        self.at = [self.at[0] + command.len(), at + edited.len()];
+        assert_eq!(self.control.acknowledge(self.at[1]), self.at[0]);
+        named(&edited)
+    }
+
+    /// The server calls with this `first` number, and both ends then send `more`.
+    fn connect(&mut self, port: u16, external: SocketAddrV4, first: u32, more: &[fn(u32) -> Tcp]) {
+        let (rig, inside) = (&mut self.control.rig, with_port(CLIENT, port));
+        assert_eq!(rig.inbound(&Tcp::syn(first).between(DATA, external)), Ok(inside));
+        assert_eq!(rig.outbound(&Tcp::syn(first).ack(first + 1).between(inside, DATA)), Ok(external));
+        assert_eq!(rig.inbound(&Tcp::at(first + 1).ack(first + 1).between(DATA, external)), Ok(inside));
+        for (at, segment) in (first + 1..).zip(more) {
+            assert_eq!(rig.inbound(&segment(at).ack(at).between(DATA, external)), Ok(inside));
+            assert_eq!(rig.outbound(&segment(at).ack(at).between(inside, DATA)), Ok(external));
+        }
+    }
+
+    fn transfer(&mut self, port: u16, first: u32) -> SocketAddrV4 {
+        let external = self.name(port);
+        self.connect(port, external, first, &[Tcp::fin, Tcp::at]);
+        external
+    }
+}
+
+#[test]
+fn a_command_admits_one_call_whatever_the_filtering() {
+    for kind in ["", SHARED, FULL_CONE] {
+        let mut client = Client::new(kind);
+        let unused = client.name(6001);
+        assert_eq!(client.control.call(STRANGER, unused), Err(NoFlow), "{kind}");
+        let external = client.transfer(6000, 1000);
+        for seconds in [0, 70] {
+            wait(&mut client.control.rig, seconds);
+            assert!([20, 5555].iter().all(|&it| client.control.call(with_port(FTP, it), external).is_err()));
+        }
+    }
+}
+
+#[test]
+fn nothing_from_the_servers_port_0_prolongs_its_minute() {
+    for segment in [Tcp::at(0).ack(0), Tcp::at(7).ack(7), Tcp::syn(7).ack(0), Tcp::syn(7).ack(1), Tcp::rst(0)]
+    {
+        let mut client = Client::new("");
+        let external = client.name(6000);
+        wait(&mut client.control.rig, 50);
+        assert!(client.control.rig.inbound(&segment.between(with_port(FTP, 0), external)).is_err());
+        wait(&mut client.control.rig, 12);
+        assert_eq!([0, 20].map(|it| client.control.call(with_port(FTP, it), external)), [Err(NoFlow); 2]);
+    }
+}
+
+#[test]
+fn a_data_port_can_be_named_again_however_its_last_connection_ended() {
+    for (kind, ending) in ["", SHARED].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let mut client = Client::new(kind);
+        for first in [1000, 900_000, 5_000_000] {
+            let external = client.name(6000);
+            client.connect(6000, external, first, &[Tcp::fin as fn(u32) -> Tcp, Tcp::at][..ending]);
+        }
+        assert!(client.control.rig.records().iter().all(|it| !it.is_flow() || it.remote().port() != 0));
+    }
+}
+
+#[test]
+fn a_call_gets_in_on_a_port_that_has_a_mapping_and_leaves_that_as_it_is() {
+    let (mut client, inside) = (Client::new(SHARED), with_port(CLIENT, 6000));
+    let mapped = client.control.rig.outbound(&Tcp::syn(0).between(inside, SERVER)).unwrap();
+    client.transfer(6000, 1000);
+    assert_eq!(client.control.rig.outbound(&Tcp::syn(0).between(inside, STRANGER)), Ok(mapped));
+    assert_eq!([DATA, with_port(STRANGER, 1)].map(|it| client.control.call(it, mapped)), [Err(NoFlow); 2]);
+}
+
+#[test]
+fn a_call_takes_the_place_of_its_command_in_the_subscribers_own_quota() {
+    let mut client = Client::new("subscribers = { flow_limit = 8, closed_limit = 99 }");
+    (1..=6).for_each(|port| _ = client.control.rig.open(with_port(CLIENT, port)).unwrap());
+    (6000..6020).for_each(|port| _ = client.transfer(port, 1000));
+    client.control.rig.open(CLIENT).unwrap();
+    assert_eq!(client.name(7000), with_port(CLIENT, 7000));
+}
+
+#[test]
+fn a_tftp_request_admits_only_its_server_and_only_for_a_minute() {
+    for kind in ["", SHARED] {
+        let mut rig = Rig::new(&format!("{ON}{kind}"));
+        let other = rig.outbound(&udp(CLIENT, STRANGER)).unwrap();
+        let external = rig.outbound(&udp(CLIENT, TFTP)).unwrap();
+        let later = rig.outbound(&udp(CLIENT, with_port(STRANGER, 7))).unwrap();
+        for port in [other, external, later] {
+            assert_eq!(rig.inbound(&udp(with_port(STRANGER, 8), port)), Err(NoFlow));
+        }
+        wait(&mut rig, 55);
+        assert_eq!([SERVER, TFTP].map(|it| rig.inbound(&udp(it, external))), [Ok(CLIENT); 2]);
+        wait(&mut rig, 7);
+        assert_eq!([SERVER, DATA].map(|it| rig.inbound(&udp(it, external))), [Ok(CLIENT), Err(NoFlow)]);
+        assert_eq!(rig.outbound(&udp(CLIENT, TFTP)), Ok(external));
+        assert_eq!(rig.inbound(&udp(DATA, external)), Ok(CLIENT));
+    }
+}
+
+#[test]
+fn transfers_wake_with_their_ports() {
+    for kind in ["", SHARED] {
+        let mut client = Client::new(&format!("{kind}timeouts = {{ tcp_s = 300 }}"));
+        let data = client.name(6000);
+        client.connect(6000, data, 1000, &[]);
+        let rig = &mut client.control.rig;
+        let external = rig.outbound(&udp(CLIENT, TFTP)).unwrap();
+        assert_eq!((rig.inbound(&udp(SERVER, external)), rig.open(CLIENT)), (Ok(CLIENT), Ok(external)));
+        assert_eq!(rig.rejudge(), 0);
+        rig.pair.set_cuts(&[keel_state::Cut::Suspected]);
+        wait(rig, 310);
+        assert_eq!(rig.live_flows(), 0);
+        assert_eq!(rig.outbound(&Tcp::at(1001).ack(1001).between(with_port(CLIENT, 6000), DATA)), Ok(data));
+        assert_eq!(rig.open(CLIENT), Ok(external));
+    }
+}
+
+#[test]
+fn no_server_calls_once_its_gateway_is_off() {
+    let mut client = Client::new("");
+    let (data, external) = (client.name(6000), client.control.rig.outbound(&udp(CLIENT, TFTP)).unwrap());
+    client.control.rig.apply("");
+    assert_eq!(client.control.call(DATA, data), Err(NoFlow));
+    assert_eq!(client.control.rig.inbound(&udp(SERVER, external)), Err(NoFlow));
+}
+
+#[test]
+fn an_edited_stream_outlives_late_handshakes() {
+    for (lead, handshakes) in [62_500_000, 70_000, 0u32.wrapping_sub(62_500_000)].into_iter().zip([1, 4, 4]) {
+        let mut client = Client::new("");
+        client.name(6000);
+        for port in [6001, 6002] {
+            let Control { rig, external, .. } = &mut client.control;
+            for first in (1..=handshakes).map(|it| lead.wrapping_mul(it)) {
+                rig.outbound(&Tcp::syn(first).between(CLIENT, FTP)).unwrap();
+                _ = rig.inbound(&Tcp::syn(first / 2).ack(first + 1).between(FTP, *external));
+            }
+            let external = client.name(port);
+            assert_eq!(client.control.call(DATA, external), Ok(with_port(CLIENT, port)));
+        }
+    }
+}
+
+#[test]
+fn a_connection_that_replaces_an_open_one_is_read_too() {
+    let mut client = Client::new("");
+    for first in (1..=7).map(|it| it * 50_000_000) {
+        client.name(6000);
+        let Control { rig, external, .. } = &mut client.control;
+        rig.outbound(&Tcp::syn(first).between(CLIENT, FTP)).unwrap();
+        rig.inbound(&Tcp::syn(0).ack(first + 1).between(FTP, *external)).unwrap();
+        client.at = [first as usize + 1; 2];
+    }
+    assert_ne!(client.name(6000).ip(), CLIENT.ip());
+}
+
+#[test]
+fn a_subscriber_with_few_flows_has_the_gateway_in_a_table_that_others_have_filled() {
+    let mut rig = Rig::new(&format!("{ON} flows.max = 2000\n subscribers.max = 20"));
+    assert!((1..3000).any(|port| rig.open(crate::wire::subscriber(9, port)) == Err(DropReason::TableFull)));
+    let mut control = Control::open(rig, |tcp, data| with_data(&tcp.between(CLIENT, FTP), data));
+    let external = named(&control.say(1, PORT).unwrap().1);
+    assert_eq!(control.call(DATA, external), Ok(with_port(CLIENT, 6000)));
+}
+
+#[test]
+fn an_invitations_minute_is_its_timeout_so_that_it_does_not_seem_silent() {
+    let mut client = Client::new("");
+    client.name(6000);
+    let rig = &client.control.rig;
+    let invitation = rig.records().into_iter().find(|it| it.is_flow() && it.remote().port() == 0).unwrap();
+    let timeout = keel_state::NetworkFunction::idle_timeout(rig.pair.owner().function(), &invitation);
+    assert_eq!(timeout.map(|it| it.millis() / 1000), Some(60));
+}
+
+#[test]
+fn until_an_upgrade_is_finished_an_invitation_is_one_that_the_last_release_honours() {
+    let mut rig = Rig::new(ON);
+    rig.pair.use_format(keel_state::Formats::RUNTIME.oldest);
+    let mut control = Control::open(rig, |tcp, data| with_data(&tcp.between(CLIENT, FTP), data));
+    let external = named(&control.say(1, PORT).unwrap().1);
+    let filtering =
+        crate::rig::explain(&mut control.rig, Outside, &Tcp::syn(9).between(DATA, external)).filtering;
+    assert_eq!(filtering.unwrap().setting, "address-dependent");
+    control.rig.pair.use_format(keel_state::Formats::RUNTIME.newest);
+    assert_eq!(control.call(DATA, external), Ok(with_port(CLIENT, 6000)));
+    control.rig.end_flows(|_| true);
+    wait(&mut control.rig, 200);
+    assert_eq!(control.rig.records(), []);
 }

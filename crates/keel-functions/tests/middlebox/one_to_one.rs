@@ -178,3 +178,32 @@ fn a_flood_moves_nobody_off_an_address_that_is_fixed() {
         assert_eq!([plan.check_may_avoid(address, &[]).is_ok(), plan.avoiding(&[address]).is_ok()], [may; 2]);
     }
 }
+
+#[test]
+fn the_blocks_that_callers_fill_in_a_range_are_not_of_its_subscribers_limit() {
+    let range = "nat.block_limit = 2
+        nat.forwards = [{ protocol = 'udp', external = '198.18.0.1:50000', inside = '100.64.0.7:50000', ports = 500 }]\n";
+    let layout = "nat.pools = [{ name = 'a', addresses = ['198.18.8.0'] }]
+        subscribers.classes = [{ name = 'a', prefixes = ['100.64.0.0/29'], pool = 'a', block_limit = 2, deterministic = [
+            { inside = '100.64.0.0/29', external = '198.18.8.0', ports = 64 } ] }]";
+    let laid_out = range.replace("198.18.0.1", "198.18.8.0") + layout;
+    for (changes, address, own) in [(range, "198.18.0.1", 128), (&laid_out, "198.18.8.0", 192)] {
+        let mut rig = Rig::new(changes);
+        for port in 50000..50500 {
+            rig.inbound(&udp(SERVER, format!("{address}:{port}").parse().unwrap())).unwrap();
+        }
+        assert_eq!((1..300).filter(|&port| rig.open(with_port(CLIENT, port)).is_ok()).count(), own);
+    }
+}
+
+#[test]
+fn the_blocks_that_are_kept_for_a_range_are_not_free_for_others() {
+    let mut rig = Rig::new(
+        "nat.pool = ['198.18.0.0/31']
+        nat.forwards = [{ protocol = 'udp', external = '198.18.0.1:2048', inside = '100.64.0.7:2048', ports = 63488 }]",
+    );
+    assert_eq!((10..600).filter(|&n| rig.open(subscriber(n, 1)).is_err()).count(), 0);
+    let (owner, shard) = (rig.pair.owner(), keel_state::ShardId(0));
+    let usage = owner.store(shard).unwrap().derived().usage(owner.function().plan(), shard);
+    assert_eq!(usage.blocks_taken, 590 + 992);
+}

@@ -50,6 +50,7 @@ const OCCASIONS: &[&str] = &[
     "a port in its range",
     "overflow",
     "FTP opens a port",
+    "an FTP server calls",
     "a lease",
     "a run is Released",
     "a subscriber follows its address",

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV4};
 
 use keel_functions::{DropReason, Forward, Outcome, Protocol, Realm, SessionEvent};
-use keel_state::Format;
 use keel_state::Side::{self, Inside, Outside};
+use keel_state::{Format, Formats};
 use rand::prelude::*;
 
 use crate::cluster::Cluster;
@@ -117,7 +117,7 @@ impl Story {
                 shards,
                 format,
             ),
-            judge: Judge::new(Terms::new(settings(&draft.text()))),
+            judge: Judge::new(Terms::new(settings(&draft.text())), format == Formats::RUNTIME.newest),
             draft,
             earlier_drafts: Vec::new(),
             hosts,
@@ -382,15 +382,16 @@ impl Story {
         let packet = Packet { segment: Some(Segment { step: Step::Ack, ..syn }), ..packet };
         let aftr = self.judge.terms.aftr().unwrap_or(Ipv6Addr::UNSPECIFIED);
         self.cluster.rig.pair.parks = self.random.random_bool(0.3);
+        let woken = self.cluster.woken();
         let left = self.cluster.rig.send(Inside, &packet.bytes_with(aftr, command.as_bytes())).unwrap();
         let text = str::from_utf8(&left[40..]).unwrap();
         self.say(format_args!("{command:?} leaves as {text:?}"));
         let parts = Vec::from_iter(text.split('|'));
         let external = (text != command).then(|| format!("{}:{}", parts[2], parts[3]).parse().unwrap());
-        self.judge.ftp_command(&control, 5000, external);
+        self.judge.ftp_command(&control, 5000, external, self.cluster.woken() > woken);
         self.read_log();
         self.kill(|it| it.ends == ends);
-        if let Some(external) = external {
+        if let Some(external) = external.filter(|_| self.random.random_bool(0.8)) {
             self.open(Outside, Ends { remote: (remote.ip(), 20).into(), ..ends }, external);
         }
     }
@@ -455,7 +456,7 @@ impl Story {
         let Some(flow) = self.judge.flows.choose(&mut self.random).cloned() else { return self.open_any() };
         let (side, choice) = (self.pick(&[Inside, Outside]), self.random.random_range(0..10));
         // Nothing is sent on the flow that lets FTP's server call.
-        if choice < 2 || flow.ends.protocol == Protocol::Tcp && flow.ends.remote.port() == 0 {
+        if choice < 2 || flow.is_invitation() {
             let remote = self.any_server();
             return self.open(side, Ends { remote, ..flow.ends }, flow.external);
         } else if choice < 4 || flow.state != State::Open {

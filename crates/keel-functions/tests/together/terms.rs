@@ -185,20 +185,38 @@ impl Terms {
             [self.settings.subscribers.classes.iter().position(has_it).unwrap_or(self.classes.len() - 1)]
     }
 
-    /// The filtering of a new flow's port, if flows share that (gateways.md).
-    pub fn sharing(&self, ends: &Ends) -> Option<Filtering> {
+    /// The filtering of a new flow's port, if flows share that (gateways.md). Until an upgrade `is_finished`, a gateway's ports are
+    /// as in the last release.
+    pub fn sharing(&self, ends: &Ends, is_finished: bool) -> Option<Filtering> {
         let class = self.class(ends);
-        let is_called_back = match (ends.protocol, ends.remote.port()) {
-            (Protocol::Tcp, 0) => class.gateways.contains(&Gateway::Ftp),
-            (Protocol::Udp, 69) => class.gateways.contains(&Gateway::Tftp),
-            _ => false,
+        let filtering = class.sharing.unwrap_or(Filtering::AddressAndPortDependent);
+        let gateway = match (ends.protocol, ends.remote.port()) {
+            (Protocol::Tcp, 0) => Some(Gateway::Ftp),
+            (Protocol::Udp, 69) => Some(Gateway::Tftp),
+            _ => None,
         };
-        match class.sharing {
-            None | Some(Filtering::AddressAndPortDependent) if is_called_back => {
+        match gateway.filter(|it| class.gateways.contains(it)) {
+            None => class.sharing.filter(|_| !is_tunnel(ends.protocol)),
+            Some(_) if !is_finished && filtering == Filtering::AddressAndPortDependent => {
                 Some(Filtering::AddressDependent)
             }
-            usual => usual.filter(|_| !is_tunnel(ends.protocol)),
+            Some(Gateway::Ftp) if is_finished => None,
+            Some(_) => Some(filtering),
         }
+    }
+
+    /// Whether any class has the gateway for TFTP.
+    pub fn has_tftp(&self) -> bool {
+        self.classes.iter().any(|it| it.gateways.contains(&Gateway::Tftp))
+    }
+
+    /// Whether an FTP server has any port from which it may call an `external` end. The rules of drafts name only these.
+    pub fn lets_server_call(&self, ends: &Ends, external: SocketAddr) -> bool {
+        let from = |port| Ends { remote: (ends.remote.ip(), port).into(), ..*ends };
+        self.class(ends).gateways.contains(&Gateway::Ftp)
+            && [20, 53, 80, 5000, 7000]
+                .into_iter()
+                .any(|it| self.accepts(Side::Outside, &from(it), Some(external)))
     }
 
     /// The subscriber as the log names it, if the inside end is one's.

@@ -2,13 +2,21 @@
 
 use std::net::SocketAddr;
 
-use keel_functions::{DropReason, Forward, Gateway};
+use keel_functions::{DropReason, Forward, Gateway, Protocol};
 use keel_state::Side::Inside;
 
 use super::ports::{FORWARD_LATE_S, block_of};
-use super::{Answer, Flow, Judge, Port};
-use crate::packet::{Segment, Step};
+use super::{Answer, Fate, Flow, Judge, Port};
+use crate::draft::FIRST_PORT;
+use crate::packet::{Packet, Segment, Step};
 use crate::terms::Ends;
+
+impl Flow {
+    /// Whether it is the one that lets an FTP server call.
+    pub fn is_invitation(&self) -> bool {
+        self.ends.protocol == Protocol::Tcp && self.ends.remote.port() == 0
+    }
+}
 
 impl Judge {
     fn may_lack_room(&self, ends: &Ends) -> bool {
@@ -19,7 +27,7 @@ impl Judge {
     }
 
     /// A new `control` connection has named its subscriber's `port`. The server has been told of an `external` end instead, or not.
-    pub fn ftp_command(&mut self, control: &Flow, port: u16, external: Option<SocketAddr>) {
+    pub fn ftp_command(&mut self, control: &Flow, port: u16, external: Option<SocketAddr>, has_woken: bool) {
         let mut ends = control.ends;
         ends.inside.set_port(port);
         ends.remote.set_port(0);
@@ -28,9 +36,22 @@ impl Judge {
             && self.terms.translates(&ends)
             && self.terms.class(&ends).translates;
         let Some(external) = external else {
-            return assert!(!is_served || self.may_lack_room(&ends), "it is not edited");
+            let drawn = self.addresses.iter().map(|&it| (it, FIRST_PORT).into());
+            let mut externals = drawn.chain(
+                self.terms.forward_at(Inside, ends.protocol, ends.inside).map(|it| it.external.into()),
+            );
+            let may_be_barred = externals.any(|it| !self.terms.lets_server_call(&ends, it));
+            return assert!(!is_served || may_be_barred || self.may_lack_room(&ends), "it is not edited");
         };
-        assert!(is_served, "it is edited");
+        assert!(is_served && self.terms.lets_server_call(&ends, external), "it is edited");
+        let packet = Packet {
+            protocol: ends.protocol,
+            realm: ends.realm,
+            from: ends.inside,
+            to: ends.remote,
+            segment: None,
+        };
+        self.check_waking(&ends, packet, Ok(packet), has_woken);
         self.occasions.insert("FTP opens a port".to_owned());
         if let Some(at) = self.find(|it| it.ends == ends) {
             assert_eq!(external, self.flows[at].external);
@@ -44,6 +65,56 @@ impl Judge {
             Segment { step: Step::Syn, connection: 0, is_clients: true },
         );
         self.open(Inside, ends, (external, port), control.prefix, Some(syn));
+    }
+
+    /// The live invitation that a packet from outside follows.
+    pub(super) fn ftp_invitation(&self, packet: &Packet) -> Option<usize> {
+        self.find(|it| {
+            it.is_invitation()
+                && (it.ends.protocol, it.ends.remote.ip(), it.external)
+                    == (packet.protocol, packet.from.ip(), packet.to)
+                && packet.is_first()
+                && self.terms.class(&it.ends).gateways.contains(&Gateway::Ftp)
+        })
+    }
+
+    /// As [`verdict`](Self::verdict), for the call that follows one. It needs no room.
+    pub(super) fn verdict_on_call(&self, ends: &Ends, may_open: Answer, fate: Fate) -> Option<Packet> {
+        let is_logs = fate == Err(DropReason::BacklogFull)
+            || fate == Err(DropReason::TableFull) && self.terms.class(ends).logs_flows;
+        let is_excused = is_logs && self.may_refuse(Inside, ends, fate.unwrap_err());
+        assert!(
+            is_excused || may_open != Answer::from(fate.is_err()),
+            "a server's call gets {fate:?}: {ends:?}"
+        );
+        fate.ok()
+    }
+
+    /// The flow that has just opened takes the place of the invitation `at`. If its SYN may wait, that is so only at the answer.
+    pub(super) fn take_invitation(&mut self, at: usize) {
+        self.occasions.insert("an FTP server calls".to_owned());
+        let call = self.flows.last_mut().unwrap();
+        call.payer = Inside;
+        match call.is_unclear {
+            true => self.flows[at].is_unclear = true,
+            false => drop(self.flows.remove(at)),
+        }
+    }
+
+    /// Whether the port that a packet is for has sent a request to port 69 of its source within the last minute.
+    pub(super) fn has_asked_tftp_server(&self, packet: &Packet) -> Answer {
+        let request = self.live().find(|it| {
+            (it.ends.protocol, it.opener, it.external) == (Protocol::Udp, Inside, packet.to)
+                && (packet.protocol, it.ends.remote) == (Protocol::Udp, (packet.from.ip(), 69).into())
+                && self.terms.class(&it.ends).gateways.contains(&Gateway::Tftp)
+        });
+        match request.map(|it| (self.now - it.used_at, it.deadline - it.used_at - self.timeout(it))) {
+            // Its timeout has changed since, or its server has prolonged it while the gateway was off.
+            Some((_, shift)) if shift.abs() > 0.001 => Answer::Maybe,
+            Some((..58.0, _)) => Answer::Yes,
+            Some((..62.0, _)) => Answer::Maybe,
+            _ => Answer::No,
+        }
     }
 
     /// The inside one of `ends` has asked PCP for a mapping. Returns whether it now has a lease.

@@ -19,9 +19,8 @@ fn counts_as(earlier: &str, subscriber: &str) -> bool {
 impl Judge {
     /// How many of a subscriber's flows `side` has opened: those that are live, and the closed connections.
     fn counts(&self, subscriber: &str, side: Side, but: Option<&Ends>) -> [usize; 2] {
-        let own = self
-            .live()
-            .filter(|it| it.subscriber == subscriber && it.opener == side && Some(&it.ends) != but);
+        let own =
+            self.live().filter(|it| it.subscriber == subscriber && it.payer == side && Some(&it.ends) != but);
         [false, true]
             .map(|is_closed| own.clone().filter(|it| (it.state == State::Closed) == is_closed).count())
     }

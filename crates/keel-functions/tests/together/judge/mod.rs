@@ -9,7 +9,7 @@ mod sleep;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use keel_functions::{AddressRange, DropReason, Filtering, Forward, Protocol, Realm};
+use keel_functions::{AddressRange, DropReason, Filtering, Forward, Gateway, Protocol, Realm};
 use keel_state::Side::{self, Inside, Outside};
 
 use crate::packet::{Packet, Segment, Step, embedded, is_tunnel};
@@ -59,6 +59,10 @@ pub struct Flow {
     pub port: Port,
     pub subscriber: String,
     pub opener: Side,
+    /// Whose quota it is in. The call of an FTP server is in its subscriber's.
+    payer: Side,
+    /// When its subscriber last sent on it.
+    used_at: f64,
     /// The one of NAT64 that its subscriber last used.
     pub prefix: Option<Ipv6Addr>,
     pub state: State,
@@ -86,6 +90,8 @@ struct Invitation {
 
 pub struct Judge {
     pub terms: Terms,
+    /// Whether the cluster is in the newest format.
+    is_upgraded: bool,
     now: f64,
     /// The live ones, and those whose ports may still rest.
     pub flows: Vec<Flow>,
@@ -105,11 +111,12 @@ pub struct Judge {
 }
 
 impl Judge {
-    pub fn new(terms: Terms) -> Self {
+    pub fn new(terms: Terms, is_upgraded: bool) -> Self {
         let (flows, may_go_on, former_forwards, paired, openers, log, occasions) = Default::default();
         let addresses = BTreeSet::from_iter(terms.offered());
         Self {
             terms,
+            is_upgraded,
             now: 0.0,
             flows,
             may_go_on,
@@ -180,7 +187,14 @@ impl Judge {
         self.terms.subscriber(&flow.ends).as_ref() == Some(&flow.subscriber)
             && flow.prefix.is_none_or(|it| self.terms.nat64_prefixes().contains(&it))
             && self.terms.allows_far_end(flow.opener, &flow.ends)
-            && self.may_open_again(flow.opener, flow)
+            && match (flow.port, flow.opener) {
+                _ if flow.is_invitation() => self.terms.lets_server_call(&flow.ends, flow.external),
+                (Port::Own, Outside) => {
+                    self.terms.class(&flow.ends).gateways.contains(&Gateway::Ftp)
+                        && self.terms.accepts(Outside, &flow.ends, Some(flow.external))
+                }
+                _ => self.may_open_again(flow.opener, flow),
+            }
     }
 
     /// Whether the NAT and the rules let `side` open a flow on the ports of a live one.
@@ -289,7 +303,16 @@ impl Judge {
             Some(other) if self.now < other.former_until => Answer::Maybe,
             _ => Answer::Yes,
         };
-        if let Some(left) = self.verdict(Outside, &ends, holds.min(is_clear).min(may_open.into()), fate) {
+        // An earlier flow between the very same ends is opened again, and the invitation stays.
+        let is_earlier = |it: &Flow| (it.ends, it.external) == (ends, packet.to);
+        let invitation =
+            self.ftp_invitation(&packet).filter(|_| !self.live().chain(self.sleepers()).any(is_earlier));
+        let may_open = holds.min(is_clear).min(may_open.into());
+        let left = match invitation {
+            Some(_) => self.verdict_on_call(&ends, may_open, fate),
+            None => self.verdict(Outside, &ends, may_open, fate),
+        };
+        if let Some(left) = left {
             let prefix = self.terms.far_end(left.from).0;
             assert_eq!(fate, arriving(ends, prefix), "it has reached the wrong end");
             let kept = known
@@ -302,6 +325,7 @@ impl Judge {
                 "a new flow comes by a NAT64 prefix that has been removed"
             );
             self.open(Outside, ends, (packet.to, port), prefix, packet.segment);
+            invitation.inspect(|&at| self.take_invitation(at));
         }
     }
 
@@ -351,7 +375,7 @@ impl Judge {
             },
         };
         // It is the SYN-ACK that replaces a connection, and that needs the room.
-        let lacks_room = |reason| flow.is_unclear && self.may_refuse(flow.opener, &flow.ends, reason);
+        let lacks_room = |reason| flow.is_unclear && self.may_refuse(flow.payer, &flow.ends, reason);
         let Some(state) = state.filter(|_| !fate.is_err_and(lacks_room)) else {
             self.flows[at].is_unclear = true;
             assert!(fate.is_err() || fate == expected, "a live flow has changed its ends: {fate:?}");
@@ -365,6 +389,9 @@ impl Judge {
         }
         if side == Inside || !self.is_query(&flow) {
             flow.deadline = self.now + self.timeout(&flow);
+        }
+        if side == Inside {
+            flow.used_at = self.now;
         }
         if packet.segment.is_some_and(|it| it.step == Step::Reset && !it.is_clients) {
             flow.former_until = flow.former_until.max(flow.deadline);
@@ -412,6 +439,8 @@ impl Judge {
             port,
             subscriber: self.terms.subscriber(&ends).unwrap(),
             opener,
+            payer: opener,
+            used_at: self.now,
             prefix,
             state: if segment.is_some() { State::Unanswered } else { State::Open },
             connection: segment.map_or(0, |it| it.connection),
@@ -431,7 +460,10 @@ impl Judge {
 
     /// Whether only its subscriber prolongs it (limits.md).
     fn is_query(&self, Flow { ends, opener, .. }: &Flow) -> bool {
-        let is_to_query_port = || has_port(&self.terms.class(ends).timeouts.query_ports, ends.remote.port());
+        let is_to_query_port = || {
+            has_port(&self.terms.class(ends).timeouts.query_ports, ends.remote.port())
+                || ends.remote.port() == 69 && self.terms.has_tftp()
+        };
         *opener == Inside
             && (ends.protocol == Protocol::Icmp || ends.protocol == Protocol::Udp && is_to_query_port())
     }

@@ -127,14 +127,19 @@ impl Judge {
     /// For a packet that has no flow.
     pub(super) fn invitation(&self, packet: &Packet) -> Invitation {
         let ends = Ends { protocol: packet.protocol, realm: None, inside: packet.to, remote: packet.from };
+        if let Some(&Flow { ends: its, port, .. }) = self.ftp_invitation(packet).map(|at| &self.flows[at]) {
+            return Invitation { ends: Ends { remote: packet.from, ..its }, port, holds: Answer::Yes };
+        }
         let mut on_port = self.live().filter(|it| has_ports(packet.protocol) && it.has(&ends, packet.to));
         if let Some(&Flow { ends: its, port: port @ Port::Shared(filtering), .. }) = on_port.clone().next() {
             let holds = match filtering {
-                Filtering::AddressAndPortDependent => false,
-                Filtering::AddressDependent => on_port.any(|it| it.ends.remote.ip() == packet.from.ip()),
-                Filtering::EndpointIndependent => true,
+                Filtering::AddressAndPortDependent => self.has_asked_tftp_server(packet),
+                Filtering::AddressDependent => {
+                    on_port.any(|it| it.ends.remote.ip() == packet.from.ip()).into()
+                }
+                Filtering::EndpointIndependent => Answer::Yes,
             };
-            return Invitation { ends: Ends { remote: packet.from, ..its }, port, holds: holds.into() };
+            return Invitation { ends: Ends { remote: packet.from, ..its }, port, holds };
         }
         match self.terms.forward_at(Side::Outside, packet.protocol, packet.to) {
             Some(it) => Invitation {
@@ -204,7 +209,7 @@ impl Judge {
             }
             assert!(works != Answer::Yes, "a flow does not leave from its forward: {forward}");
         }
-        let sharing = self.terms.sharing(ends);
+        let sharing = self.terms.sharing(ends, self.is_upgraded);
         let is_mapping =
             |it: &Flow| it.ends.endpoint() == ends.endpoint() && matches!(it.port, Port::Shared(_));
         if let Some(other) = self.live().find(|it| sharing.is_some() && is_mapping(it)) {

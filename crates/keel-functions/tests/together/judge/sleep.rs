@@ -115,7 +115,9 @@ impl Judge {
         match flow.port {
             Port::Forwarded => self.invites_again(flow) == Answer::No,
             Port::Shared(filtering) => {
-                !self.terms.translates(&flow.ends) || self.terms.class(&flow.ends).sharing != Some(filtering)
+                // It may be the port of a request to a TFTP server.
+                let request = Ends { remote: (flow.ends.remote.ip(), 69).into(), ..flow.ends };
+                !self.terms.translates(&flow.ends) || self.terms.sharing(&request, true) != Some(filtering)
             }
             Port::Own | Port::Untranslated => false,
         }
@@ -146,7 +148,7 @@ impl Judge {
             let is_in_time = self.fault.is_some_and(|it| self.now < it.ended_at + self.timeout(flow));
             let must_wake = is_due && is_in_time && packet.segment.is_none_or(|_| flow.state == State::Open);
             let is_refused =
-                |reason| [Inside, flow.opener].iter().any(|&it| self.may_refuse(it, ends, reason));
+                |reason| [Inside, flow.payer].iter().any(|&it| self.may_refuse(it, ends, reason));
             assert!(
                 !must_wake || fate.is_err_and(is_refused),
                 "a sleeper does not wake: {fate:?} for {flow:?}"
@@ -154,8 +156,14 @@ impl Judge {
             return !fate.is_err_and(is_refused);
         }
         assert!(may_wake, "a sleeper has woken against the policy: {flow:?}");
-        self.check_is_within_limits(flow.opener, ends);
-        let flow = Flow { rest: None, sleep: None, deadline: self.now + self.timeout(flow), ..flow.clone() };
+        self.check_is_within_limits(flow.payer, ends);
+        let flow = Flow {
+            rest: None,
+            sleep: None,
+            deadline: self.now + self.timeout(flow),
+            used_at: self.now,
+            ..flow.clone()
+        };
         self.expect_in_log(&flow);
         self.note_port_in_use(&flow);
         self.flows[at] = flow;
