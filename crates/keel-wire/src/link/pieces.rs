@@ -4,7 +4,9 @@
 //! fill. And each such datagram would break its train, so that whoever sent packets of that size could multiply a node's system calls.
 //!
 //! A datagram with pieces has a [`Head`], the next piece of the message that the datagram before it left unfinished, any whole
-//! messages, and the first piece of another. A message is lost unless its pieces come in order.
+//! messages, and the first piece of another. The pieces of a message are in consecutive datagrams, which may come in any order.
+
+use std::collections::BTreeMap;
 
 use keel_seal::HEADER_LEN;
 use keel_state::Channel;
@@ -16,6 +18,9 @@ use super::{Link, Sender, Stream};
 
 /// Room for the messages that one read can finish: twice what it can bring.
 pub(super) const JOINED_BYTES: usize = 4 << 20;
+/// A piece waits for the others until a datagram comes that is so many later, or so many pieces wait.
+const MOST_OVERTAKEN: u64 = 1024;
+const MOST_WAITING: usize = 256;
 /// No message of an engine begins with a zero. A probe has a small number after its zero, and so would a heartbeat with that stamp.
 const MARK: [u8; 2] = [0, 0x80];
 
@@ -81,14 +86,13 @@ impl Link {
     }
 }
 
-/// The message that a stream's last datagram with pieces did not finish.
+/// The pieces of a stream's messages that are not whole yet.
 #[derive(Default)]
 pub(super) struct Unfinished {
-    bytes: Vec<u8>,
-    /// It is zero if there is no such message.
-    missing: usize,
-    /// The datagram that has the next piece.
-    sequence: u64,
+    /// The start of each message, by the datagram that has its next piece, and with its whole length.
+    starts: BTreeMap<u64, (Vec<u8>, usize)>,
+    /// Pieces that have come before their turn, by their datagram.
+    early: BTreeMap<u64, Vec<u8>>,
 }
 
 impl Unfinished {
@@ -97,24 +101,56 @@ impl Unfinished {
     fn join<'a>(&mut self, sequence: u64, payload: &'a [u8], room: &mut &'a mut [u8]) -> Option<&'a [u8]> {
         let (head, rest) = Head::read_from_prefix(payload).ok()?;
         let (continued, rest) = rest.split_at_checked(head.continued.get().into())?;
-        let (mut whole, begun) = rest.split_at(rest.len().checked_sub(head.begun.get().into())?);
-        let is_next = std::mem::replace(&mut self.sequence, sequence.wrapping_add(1)) == sequence;
-        let missing = std::mem::take(&mut self.missing);
-        if is_next && (1..=missing).contains(&continued.len()) {
-            self.bytes.extend_from_slice(continued);
-            self.missing = missing - continued.len();
-            if self.missing == 0 {
-                self.bytes.extend_from_slice(whole);
-                let joined = room.split_off_mut(..self.bytes.len())?;
-                joined.copy_from_slice(&self.bytes);
-                whole = joined;
+        let (whole, begun) = rest.split_at(rest.len().checked_sub(head.begun.get().into())?);
+        let (mut before, mut after, next) = (None, None, sequence.wrapping_add(1));
+        match self.starts.remove(&sequence) {
+            _ if continued.is_empty() => {}
+            Some((mut start, len)) => {
+                start.extend_from_slice(continued);
+                before = self.go_on(start, len, next);
             }
+            None => drop(self.early.insert(sequence, continued.to_vec())),
         }
         if !begun.is_empty() {
-            begun.clone_into(&mut self.bytes);
-            self.missing = (head.message_len.get() as usize).saturating_sub(begun.len());
+            let len = head.message_len.get() as usize;
+            let mut start = Vec::with_capacity(len.min(u16::MAX.into()));
+            start.extend_from_slice(begun);
+            after = self.go_on(start, len, next);
         }
-        Some(whole)
+        forget_overtaken(&mut self.starts, sequence);
+        forget_overtaken(&mut self.early, sequence);
+        if before.is_none() && after.is_none() {
+            return Some(whole);
+        }
+        let parts = [before.as_deref().unwrap_or_default(), whole, after.as_deref().unwrap_or_default()];
+        let joined = room.split_off_mut(..parts.iter().map(|part| part.len()).sum())?;
+        let mut rest = &mut *joined;
+        for part in parts {
+            rest.split_off_mut(..part.len())?.copy_from_slice(part);
+        }
+        Some(joined)
+    }
+
+    /// Adds to the `start` of a message the pieces that have come from the datagram `next` on. Returns it if it is then whole.
+    fn go_on(&mut self, mut start: Vec<u8>, len: usize, mut next: u64) -> Option<Vec<u8>> {
+        while start.len() < len {
+            let Some(piece) = self.early.remove(&next) else {
+                self.starts.insert(next, (start, len));
+                return None;
+            };
+            start.extend_from_slice(&piece);
+            next = next.wrapping_add(1);
+        }
+        (start.len() == len).then_some(start)
+    }
+}
+
+/// Those pieces wait for a datagram that was lost.
+fn forget_overtaken<T>(pieces: &mut BTreeMap<u64, T>, latest: u64) {
+    while pieces.len() > MOST_WAITING
+        || pieces.first_key_value().is_some_and(|(&first, _)| latest.saturating_sub(first) > MOST_OVERTAKEN)
+    {
+        pieces.pop_first();
     }
 }
 

@@ -58,10 +58,24 @@ fn pieces_of_different_messages_are_never_joined() {
     for (order, expected) in [
         (&[0, 2, 3][..], &[(4, 1500)][..]),
         (&[1, 2, 3], &[(2, 40), (3, 1500), (4, 1500)]),
-        (&[0, 2, 1, 3], &[(2, 40)]),
+        (&[0, 3, 1], &[(1, 1500), (2, 40)]),
     ] {
         let mut nodes = pair(1);
         let datagrams = datagrams(&mut nodes, &[1500, 40, 1500, 1500]);
         assert_eq!(deliver(&mut nodes[0], order.iter().map(|&at| &datagrams[at])), expected, "{order:?}");
+    }
+}
+
+#[test]
+fn every_message_arrives_whole_in_whatever_order_its_datagrams_do() {
+    let lengths = [1500, 40, 1500, 1500, 9000, 1500, 40, 2861, 1500];
+    for (at_once, step) in [(2, 1), (5, 2), (17, 5), (17, 16)] {
+        let mut nodes = pair(1);
+        let datagrams = datagrams(&mut nodes, &lengths);
+        let mut order = Vec::from_iter(0..datagrams.len());
+        order.sort_by_key(|at| (at / at_once, (at + 1) * step % at_once));
+        let mut messages = deliver(&mut nodes[0], order.iter().map(|&at| &datagrams[at]));
+        messages.sort_unstable();
+        assert_eq!(messages, Vec::from_iter((1..).zip(lengths)), "{order:?}");
     }
 }
