@@ -91,7 +91,7 @@ impl Arrears {
             };
             state.open.retain(|_, (open, _)| *open != name);
             state.last.clone_from(&name);
-            let events = self.spool(&name).read()?;
+            let events = self.spool(&name).read_owed()?;
             Ok(Some((name, events.into())))
         })
     }
@@ -110,7 +110,7 @@ impl Arrears {
     /// The events of a file, which takes no more. There are none if it has been delivered.
     pub(super) fn read(&self, name: &str) -> Result<Vec<BlockEvent>> {
         self.with_state(|state| state.open.retain(|_, (open, _)| open != name));
-        self.spool(name).read().map(Vec::from)
+        self.spool(name).read_owed().map(Vec::from)
     }
 
     /// A file that cannot be deleted is not sent again in this run.

@@ -22,6 +22,7 @@ struct View {
     contacts: Arc<Mutex<Contacts>>,
     confirm: mpsc::Sender<Entry>,
     needs_room: bool,
+    overdue_before_ms: u64,
 }
 
 impl Host for View {
@@ -37,6 +38,10 @@ impl Host for View {
 
     async fn needs_room(&self) -> bool {
         self.needs_room
+    }
+
+    fn times_to_wait_in_memory(&self) -> std::ops::Range<u64> {
+        self.overdue_before_ms..u64::MAX
     }
 
     async fn contacts(&self) -> Option<Contacts> {
@@ -84,6 +89,7 @@ fn nodes<const N: usize>(root: &Scratch) -> [Node; N] {
             contacts: Arc::new(Mutex::new(contacts(&members()[..N], me, &[]))),
             confirm,
             needs_room: false,
+            overdue_before_ms: 0,
         };
         let disk =
             LocalDisk::new(Files::at(root.path().join(me.to_string()), plan()), None, Troubles::default());
@@ -236,6 +242,7 @@ fn a_peer_that_is_slow_to_keep_events_is_left_for_another() {
         contacts: Arc::new(Mutex::new(contacts(&nodes, 0, &[]))),
         confirm: mpsc::channel().0,
         needs_room: false,
+        overdue_before_ms: 0,
     };
     let disk = LocalDisk::new(Files::at(root.path().to_owned(), plan()), None, Troubles::default());
     let stand_in = StandIn::new(courier.clone(), None, &disk, Troubles::default());
@@ -268,6 +275,26 @@ fn events_that_nobody_can_deliver_leave_their_shard_and_outlast_the_loss_of_eith
     for Node { disk, .. } in two_nodes(&root) {
         disk.arrears.list().unwrap();
         assert_eq!(disk.arrears.read_next().unwrap().unwrap().1.pop(), event(1).1.event());
+    }
+}
+
+#[test]
+fn every_overdue_event_goes_to_two_disks_although_others_are_delivered_or_a_peer_takes_some() {
+    for peer_takes_some in [false, true] {
+        let root = Scratch::new();
+        let nodes: [_; 3] = nodes(&root);
+        let overdue_before_ms = event(4).1.event().unwrap().time_ms;
+        let view = View { overdue_before_ms, ..nodes[0].view.clone() };
+        let places_three = |_| {
+            for node in &nodes[..if peer_takes_some { 3 } else { 1 }] {
+                runtime().block_on(node.stand_in.handle_delivery(&node.view, &[]));
+            }
+            let placed = runtime().block_on(nodes[0].stand_in.lend(&view, (1..=5).map(event).collect(), 1));
+            BTreeSet::from_iter(placed) == (1..=3).map(event).collect()
+        };
+        // A stall of this machine can fail a try.
+        assert!((0..20).any(places_three), "they stay in memory");
+        assert!(matches!(owed(&nodes), [3, one, other] if one + other >= 3));
     }
 }
 

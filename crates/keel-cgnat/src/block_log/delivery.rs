@@ -27,14 +27,16 @@ pub(super) struct Deliveries<E> {
     settling: VecDeque<(Instant, Vec<E>)>,
     /// Not written yet.
     waiting: VecDeque<E>,
+    /// Since when there have always been some.
+    waiting_since: Option<Instant>,
     /// The entries of all three, each with whether a peer has taken it on since it was last reported.
     on_their_way: HashMap<E, bool>,
 }
 
 impl<E> Default for Deliveries<E> {
     fn default() -> Self {
-        let (written, unacknowledged, settling, waiting, on_their_way) = Default::default();
-        Self { written, unacknowledged, settling, waiting, on_their_way }
+        let (written, unacknowledged, settling, waiting, waiting_since, on_their_way) = Default::default();
+        Self { written, unacknowledged, settling, waiting, waiting_since, on_their_way }
     }
 }
 
@@ -79,6 +81,7 @@ impl<E: Copy + Eq + Hash> Deliveries<E> {
     /// Returns the batches that are now delivered. `now` is no earlier than the socket's count of bytes.
     pub fn handle_progress(&mut self, now: Instant, unacknowledged: usize) -> Vec<Vec<E>> {
         let (acknowledged, mut delivered) = (self.written.saturating_sub(unacknowledged as u64), Vec::new());
+        self.waiting_since = (!self.waiting.is_empty()).then(|| self.waiting_since.unwrap_or(now));
         while let Some(write) = self.unacknowledged.pop_front_if(|write| write.end <= acknowledged) {
             while let Some((_, entries)) = self.settling.pop_front_if(|(from, _)| *from <= write.began) {
                 entries.iter().for_each(|entry| _ = self.on_their_way.remove(entry));
@@ -92,6 +95,11 @@ impl<E: Copy + Eq + Hash> Deliveries<E> {
     /// When the first write began that the collector does not have yet.
     pub fn oldest_unacknowledged(&self) -> Option<Instant> {
         self.unacknowledged.front().map(|write| write.began)
+    }
+
+    /// Since when the collector has been behind. A slow one can acknowledge each write in time, while ever more wait for their turn.
+    pub fn behind_since(&self) -> Option<Instant> {
+        self.oldest_unacknowledged().into_iter().chain(self.waiting_since).min()
     }
 
     /// Whether events wait for nothing but something more to be written.
@@ -146,6 +154,19 @@ mod tests {
         deliveries.handle_write(at(5), 10, None);
         assert_eq!(deliveries.handle_progress(at(60), 10), NONE);
         assert!(!deliveries.needs_probe(at(60)));
+    }
+
+    #[test]
+    fn a_collector_that_acknowledges_each_write_is_behind_while_others_wait() {
+        let (mut deliveries, at) = one_written();
+        deliveries.handle_reports([event(2), event(3)]);
+        for second in [1, 9] {
+            deliveries.handle_progress(at(second), 0);
+            assert_eq!(deliveries.behind_since(), Some(at(1)));
+            deliveries.take(1);
+        }
+        deliveries.handle_progress(at(10), 0);
+        assert_eq!(deliveries.behind_since(), None);
     }
 
     #[test]

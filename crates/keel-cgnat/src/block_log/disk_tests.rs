@@ -771,6 +771,9 @@ async fn a_folder_is_not_salvaged_unless_it_and_two_disks_can_be_read() {
     cluster.nodes.iter().for_each(|node| node.disk.files.append(&[event(1)]).unwrap());
     cluster.nodes[0].faults.is_unreadable.store(true, Ordering::Relaxed);
     assert!(refusal().await.contains("no two disks work"));
+    let plain = cluster.paths(2).remove(0);
+    fs::rename(&plain, directory::packed(&plain)).unwrap();
+    assert!(refusal().await.contains("is compressed"));
     std::os::unix::fs::symlink("nowhere", cluster.folder(2).join("2020-01-01T00")).unwrap();
     assert!(refusal().await.contains("cannot read its hour 2020-01-01T00"));
 }

@@ -20,8 +20,14 @@ use super::{Contacts, Entry};
 const LOG_MS: u64 = 1_700_000_000_000;
 
 pub fn plan() -> Arc<Plan> {
-    let settings = toml::from_str("subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = ['198.18.0.1']");
-    Arc::new(Plan::new(settings.unwrap(), 1).unwrap())
+    plan_with_blocks_of(64)
+}
+
+pub fn plan_with_blocks_of(ports: u16) -> Arc<Plan> {
+    let text = format!(
+        "subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = ['198.18.0.1']\nnat.port_block = {ports}"
+    );
+    Arc::new(Plan::new(toml::from_str(&text).unwrap(), 1).unwrap())
 }
 
 /// One event a minute.

@@ -77,7 +77,7 @@ pub(super) fn digest(line: &[u8]) -> u64 {
 impl Query {
     pub(in crate::block_log) fn answer(self, files: &Files, keep_days: Option<u32>) -> Result<Reply> {
         Ok(match self {
-            Self::Listing => Reply::Listing(Listing::read(files, keep_days)?),
+            Self::Listing => Reply::Listing(Listing::with_unread(files, keep_days)?),
             Self::Digests(file, from) => {
                 let page = Page::read(files, file, from, u64::MAX)?;
                 let stamp = files.hung.guard(&files.folder(file.hour), |folder, _| Hour::read(folder))?.stamp;
@@ -94,12 +94,25 @@ impl Query {
 impl Listing {
     /// An hour that cannot be read is as good as lost, and is left out.
     pub fn read(files: &Files, keep_days: Option<u32>) -> Result<Self> {
+        Self::with_unread(files, keep_days).map(Self::without_unread)
+    }
+
+    pub fn without_unread(mut self) -> Self {
+        self.hours.retain(|_, it| !it.is_unread());
+        self
+    }
+
+    /// For those who must know that they have not seen everything.
+    pub fn with_unread(files: &Files, keep_days: Option<u32>) -> Result<Self> {
         let list = |all: &Path, progress: Progress| {
             let hours = fs::read_dir(all.parent().expect("it is in the node's folder"))?
                 .flatten()
                 .filter_map(|folder| {
                     progress.note();
-                    Some((hour_of_folder(folder.file_name().to_str()?)?, Hour::read(&folder.path()).ok()?))
+                    Some((
+                        hour_of_folder(folder.file_name().to_str()?)?,
+                        Hour::read(&folder.path()).unwrap_or(Hour::UNREAD),
+                    ))
                 });
             Ok(hours.collect())
         };
@@ -128,7 +141,14 @@ impl Listing {
 }
 
 impl Hour {
-    fn read(folder: &Path) -> io::Result<Self> {
+    /// One with no file has the stamp 0.
+    const UNREAD: Self = Self { lengths: BTreeMap::new(), stamp: 1 };
+
+    pub fn is_unread(&self) -> bool {
+        self.lengths.is_empty() && self.stamp == Self::UNREAD.stamp
+    }
+
+    pub(super) fn read(folder: &Path) -> io::Result<Self> {
         let (mut lengths, mut stamp) = (BTreeMap::new(), 0);
         for file in fs::read_dir(folder)? {
             let file = file?;

@@ -46,7 +46,7 @@ impl EventLine {
     pub fn new(plan: &Plan, event: &BlockEvent, serial: Option<Serial>) -> Option<Self> {
         let [first_port, last_port] = event.ports(plan)?;
         Some(Self {
-            subscribers: event.run.map(|it| it.subscribers),
+            subscribers: event.run.map(|it| it.subscribers).filter(|&it| it > 0),
             time: timestamp(event.time_ms),
             event: event.happening,
             subscriber: event.subscriber,

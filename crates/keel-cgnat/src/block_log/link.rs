@@ -52,7 +52,7 @@ impl<E: Copy + Eq + Hash, W: Watcher<E>> Link<E, W> {
         let unacknowledged = unwritten + self.transport.unacknowledged()?;
         let now = Instant::now();
         self.watcher.handle_deliveries(self.deliveries.handle_progress(now, unacknowledged));
-        if self.deliveries.oldest_unacknowledged().is_some_and(|began| now > began + PATIENCE) {
+        if self.deliveries.behind_since().is_some_and(|began| now > began + PATIENCE) {
             self.watcher.handle_delay(anyhow!("it is slow, or does not answer"), &mut self.deliveries);
         }
         Ok(())

@@ -70,7 +70,7 @@ impl LocalDisk {
     pub async fn answer(&self, query: Query) -> Result<Reply> {
         let (files, keep_days) = (self.files.clone(), self.keep_days);
         if matches!(query, Query::Listing) {
-            let read = async { spawn_blocking(move || Listing::read(&files, keep_days)).await? };
+            let read = async { spawn_blocking(move || Listing::with_unread(&files, keep_days)).await? };
             return self.listing.get(read).await.map(Reply::Listing);
         }
         spawn_blocking(move || query.answer(&files, keep_days)).await?

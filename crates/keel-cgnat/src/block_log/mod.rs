@@ -14,6 +14,7 @@ mod contacts;
 mod courier;
 #[cfg(test)]
 mod courier_tests;
+mod cursor;
 mod delivery;
 mod directory;
 mod disk;
@@ -48,6 +49,8 @@ mod replay;
 mod report;
 mod requests;
 mod resend;
+#[cfg(test)]
+mod resend_tests;
 mod salvage;
 mod scrub;
 mod shared;
@@ -118,6 +121,8 @@ use crate::process::{calendar_ms, spawn};
 const FIRST_DOMAIN_OF_ACCOUNTS: u32 = 3 << u16::BITS;
 /// A node that has never sent `log.collector` any accounts begins so many hours back.
 const FIRST_HOURS_OF_ACCOUNTS: u64 = 7 * 24;
+/// See [`Tail::behind_after`].
+const BEHIND_AFTER: Duration = Duration::from_secs(20);
 const EXPIRE_EVERY: Duration = Duration::from_secs(600);
 
 /// Where the workers put their reports.
@@ -235,16 +240,19 @@ fn start_tails(
             EventKind::Accounts => FIRST_DOMAIN_OF_ACCOUNTS,
         };
         let tail = Tail {
-            kind,
-            name: other.map(|it| it.name.clone()),
-            config,
-            domain: first_domain + u32::from(me.member.node.0),
+            source: cursor::Source {
+                kind,
+                name: other.map(|it| it.name.clone()),
+                files: files.clone(),
+                flows: flows.clone(),
+            },
+            collector: config.log.collector.clone().expect("there is no tail without a collector"),
+            behind_after: BEHIND_AFTER,
             first_hours: if other.is_some() { 0 } else { FIRST_HOURS_OF_ACCOUNTS },
-            files: files.clone(),
-            flows: flows.clone(),
             troubles: troubles.clone(),
         };
-        spawn("log-tail", move || tail.run())?;
+        let domain = first_domain + u32::from(me.member.node.0);
+        spawn("log-tail", move || tail.run(|| collector::connect(&tail.collector, &config, domain)))?;
     }
     Ok(())
 }

@@ -163,7 +163,7 @@ mod tests {
 
     use super::*;
     use crate::block_log::Files;
-    use crate::block_log::fixtures::{Scratch, event, plan};
+    use crate::block_log::fixtures::{Scratch, event, plan, plan_with_blocks_of};
 
     fn events<const N: usize>() -> [BlockEvent; N] {
         std::array::from_fn(|number| event(number as u64).1.event().unwrap())
@@ -287,5 +287,20 @@ mod tests {
         assert_eq!((pay(&mut replay), arrears.count()), (all.into(), 0));
         let (mut replay, arrears) = run();
         assert_eq!((arrears.count(), pay(&mut replay)), (0, all.into()));
+    }
+
+    #[test]
+    fn arrears_with_blocks_of_another_size_stay_and_are_warned_of() {
+        let (folder, troubles) = (Scratch::new(), Troubles::default());
+        let twin = keel_state::Member { node: keel_state::NodeId(1), incarnation: 1 };
+        Arrears::new(Files::at(folder.path().to_owned(), plan())).add(twin, &[event(0)]).unwrap();
+        let files = Files::at(folder.path().to_owned(), plan_with_blocks_of(128));
+        let arrears = Arrears::new(files.clone());
+        let mut replay =
+            Replay::spooled(Spool::new(&files, None), troubles.clone()).with_arrears(arrears.clone());
+        replay.save();
+        assert_eq!((0..9).flat_map(|_| replay.take(9)).count(), 0);
+        assert_eq!(arrears.count(), 1);
+        assert!(troubles.list().concat().contains("run `keel resend`"));
     }
 }

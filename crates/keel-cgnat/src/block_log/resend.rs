@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use keel_cluster::Registration;
-use keel_functions::{BlockEvent, Happening, LogEntry, Plan, Serial};
+use keel_functions::{BlockEvent, Happening, LogEntry, Serial};
 use keel_node::admin::Credentials;
 use keel_node::function::FunctionRequest;
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
 use super::delivery::Deliveries;
-use super::directory::{ACCOUNT_FILES, folder_name};
+use super::directory::{ACCOUNT_FILES, STEPS, folder_name};
 use super::flows::{Name, Page, Peer};
 use super::format::{Connection, Format};
 use super::inventory::{self, FileId, Query, Reply};
@@ -86,12 +86,19 @@ impl<'a> Resending<'a> {
 
     /// Of blocks, or else of accounts: the files of the period, each with the nodes that have it.
     async fn files(&mut self, are_accounts: bool) -> BTreeMap<(u64, ShardId), Vec<&'a Registration>> {
-        let (mut files, hours) =
-            (BTreeMap::<_, Vec<_>>::new(), self.times.start() / HOUR_MS..=self.times.end() / HOUR_MS);
+        // A report of an account is filed by when it came, which may be any time after its own.
+        let last_hour = if are_accounts { STEPS - 1 } else { self.times.end() / HOUR_MS };
+        let (mut files, hours) = (BTreeMap::<_, Vec<_>>::new(), self.times.start() / HOUR_MS..=last_hour);
         for node in self.nodes {
             let listing = Query::Listing.ask(node, self.credentials).await;
             let Some(Reply::Listing(listing)) = self.take(node, listing) else { continue };
             for (&hour, listed) in listing.hours.range(hours.clone()) {
+                if listed.is_unread() {
+                    self.take::<()>(
+                        node,
+                        Err(anyhow!("{}: cannot read its hour {}", node.name, folder_name(hour))),
+                    );
+                }
                 for &shard in listed.lengths.keys().filter(|it| ACCOUNT_FILES.contains(&it.0) == are_accounts)
                 {
                     files.entry((hour, shard)).or_default().push(node);
@@ -139,21 +146,12 @@ impl<'a> Resending<'a> {
     }
 
     /// The same for the events of blocks, hour by hour.
-    pub async fn blocks(&mut self, plan: &Plan) -> Result<usize> {
+    pub async fn blocks(&mut self) -> Result<usize> {
         let mut count = 0;
         for ((hour, shard), nodes) in self.files(false).await {
             let mut found = self.lines(FileId { hour, shard }, &nodes, line::event).await;
             found.retain(|(event, ..)| self.times.contains(&event.time_ms));
-            let mut events = Vec::new();
-            for line in found {
-                match exported(plan, shard, line) {
-                    Some(its) => events.extend(its),
-                    None => drop(self.omissions.insert(format!(
-                        "{} has an earlier cluster's blocks, of another size",
-                        folder_name(hour)
-                    ))),
-                }
-            }
+            let events = Vec::from_iter(found.into_iter().flat_map(|line| exported(shard, line)));
             for events in events.chunks(RECORDS_IN_MESSAGE) {
                 let messages = self.format.events(calendar_ms(), events);
                 self.send(messages, events.len())?;
@@ -232,17 +230,15 @@ impl<'a> Resending<'a> {
     }
 }
 
-/// What a collector is sent for one line of blocks, or `None` if the block has another size than the plan's.
+/// What a collector is sent for one line of blocks, which may be of an earlier cluster with blocks of another size.
 pub(super) fn exported(
-    plan: &Plan,
     shard: ShardId,
     (event, last_port, serial): (BlockEvent, u16, Option<Serial>),
-) -> Option<Vec<BlockEvent>> {
-    match serial {
-        _ if event.happening == Happening::Held => Some(Vec::new()),
-        _ if event.ports(plan) != Some([event.block.port(), last_port]) => None,
-        Some(serial) => Some(events_of([&(shard, LogEntry::Event(event, serial))])),
-        None => Some(vec![event]),
+) -> Vec<BlockEvent> {
+    match (event.ending_at(last_port), serial) {
+        _ if event.happening == Happening::Held => Vec::new(),
+        (event, Some(serial)) => events_of([&(shard, LogEntry::Event(event, serial))]),
+        (event, None) => vec![event],
     }
 }
 

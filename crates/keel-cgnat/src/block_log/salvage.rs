@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use keel_cluster::Registration;
 use keel_node::admin::Credentials;
 
-use super::directory::{folder_name, hour_of_folder};
+use super::directory::folder_name;
 use super::inventory::{FileId, Listing, Page, Query, Reply, digest};
 use super::{Contacts, Files, FlowStore, NO_LOG, flows, line};
 
@@ -50,15 +50,23 @@ impl Salvage<'_> {
         flows::salvage(&self.flows, &nodes, self.credentials).await.map(|()| rescued)
     }
 
-    /// A scrub passes over an hour that it cannot list. Here that could be the last copy.
+    /// A scrub passes over an hour that it cannot list, and over compressed files. Here either could be the last copy.
     fn listing(&self) -> Result<Listing> {
-        let (root, listing) = (self.files.root(), Listing::read(self.files, None)?);
-        for folder in fs::read_dir(root).with_context(|| format!("cannot read {}", root.display()))? {
-            if let Some(hour) = folder?.file_name().to_str().and_then(hour_of_folder) {
-                ensure!(listing.hours.contains_key(&hour), "cannot read its hour {}", folder_name(hour));
-            }
+        let (root, listing) = (self.files.root(), Listing::with_unread(self.files, None)?);
+        if let Some((&hour, _)) = listing.hours.iter().find(|(_, it)| it.is_unread()) {
+            bail!("cannot read its hour {}", folder_name(hour));
         }
-        ensure!(!listing.hours.is_empty(), "it has no file of the log");
+        let folders = fs::read_dir(root).with_context(|| format!("cannot read {}", root.display()))?;
+        for folder in folders.flatten().filter_map(|it| fs::read_dir(it.path()).ok()) {
+            let packed =
+                folder.flatten().map(|it| it.path()).find(|it| it.extension().is_some_and(|it| it == "gz"));
+            ensure!(
+                packed.is_none(),
+                "{} is compressed; run `gzip -dr` on the folder first",
+                packed.unwrap_or_default().display()
+            );
+        }
+        ensure!(listing.hours.values().any(|it| !it.lengths.is_empty()), "it has no file of the log");
         Ok(listing)
     }
 
@@ -66,7 +74,7 @@ impl Salvage<'_> {
         let mut disks = Vec::new();
         for node in self.nodes {
             match Query::Listing.ask(node, self.credentials).await {
-                Ok(Reply::Listing(listing)) => disks.push(Disk { node, listing }),
+                Ok(Reply::Listing(listing)) => disks.push(Disk { node, listing: listing.without_unread() }),
                 Ok(_) => bail!("{}: its answer makes no sense", node.name),
                 Err(error) if format!("{error:#}").contains(NO_LOG) => {}
                 Err(error) => return Err(error),

@@ -1,5 +1,6 @@
 //! What the sinks have in common.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
@@ -8,11 +9,14 @@ use keel_functions::{BlockEvent, Happening, LogEntry, Plan, Sinks};
 use keel_state::ShardId;
 
 use super::contacts::Contacts;
+use crate::process::calendar_ms;
 
 /// Events that may wait for one sink.
 pub(super) const QUEUE: usize = 1 << 16;
 /// A sink lets them gather for this long. Waking it for each would cost a worker more than the event did.
 pub(crate) const GATHER: Duration = Duration::from_millis(250);
+/// For so long an event waits in its shard for a collector that is down or behind. It is then put where a blackout cannot take it.
+const DEFER_AFTER_MS: u64 = 12_000;
 
 /// An event or a checkpoint, and its shard.
 pub type Entry = (ShardId, LogEntry);
@@ -30,6 +34,12 @@ pub(crate) trait Host: Clone + Send + 'static {
 
     /// Whether events that wait for the collector are to go to the disks, since a shard needs their room.
     async fn needs_room(&self) -> bool;
+
+    /// Events of other times are to go to the disks in any case. Later ones are from before the calendar was set back.
+    fn times_to_wait_in_memory(&self) -> Range<u64> {
+        let now_ms = calendar_ms();
+        now_ms.saturating_sub(DEFER_AFTER_MS)..now_ms + DEFER_AFTER_MS
+    }
 
     /// `None` if the node is too busy to say.
     async fn contacts(&self) -> Option<Contacts>;

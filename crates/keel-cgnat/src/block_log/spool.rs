@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keel_functions::BlockEvent;
 use keel_state::{Member, NodeId};
 use serde::Serialize;
@@ -99,6 +99,22 @@ impl<R: Record> Spool<R> {
 
     /// Oldest first.
     pub fn read(&self) -> Result<VecDeque<R>> {
+        self.bytes().map(|bytes| self.decode(&bytes))
+    }
+
+    /// The same, but a file with no event that can be read is not taken for an empty one.
+    pub fn read_owed(&self) -> Result<VecDeque<R>> {
+        let (bytes, path) = (self.bytes()?, self.path.display());
+        let events = self.decode(&bytes);
+        ensure!(
+            bytes.len() < R::LEN || !events.is_empty(),
+            "{path} is damaged, or has an earlier cluster's blocks of another size; run `keel resend` for the time in which the \
+             collector was away, and then delete it"
+        );
+        Ok(events)
+    }
+
+    fn bytes(&self) -> Result<Vec<u8>> {
         let read = |path: &Path, progress: Progress| {
             let mut bytes = Vec::new();
             match File::open(path) {
@@ -107,10 +123,13 @@ impl<R: Record> Spool<R> {
             }
         };
         let bytes = self.hung.guard(&self.path, read);
-        let bytes = bytes.with_context(|| format!("cannot read {}", self.path.display()))?;
+        bytes.with_context(|| format!("cannot read {}", self.path.display()))
+    }
+
+    fn decode(&self, bytes: &[u8]) -> VecDeque<R> {
         let records = bytes.chunks_exact(R::LEN).map(|record| record.split_at(R::LEN - SUM_LEN));
         let sound = records.filter(|(event, sum)| self.sum(event) == **sum);
-        Ok(sound.filter_map(|(event, _)| postcard::from_bytes(event).ok()).collect())
+        sound.filter_map(|(event, _)| postcard::from_bytes(event).ok()).collect()
     }
 
     /// Returns once they are on the disk. After a failure the file must be [replaced](Self::replace).

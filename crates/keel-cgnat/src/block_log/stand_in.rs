@@ -1,7 +1,7 @@
 //! How nodes stand in for each other with the collector.
 //!
 //! - A node that does not get through to the collector has a peer deliver its events, and say when it has.
-//! - If none does for some time, or a backlog is filling, the node and a peer add the events to their [arrears](super::arrears).
+//! - If an event has waited for some time all the same, or a backlog is filling, the node and a peer add it to their [arrears](super::arrears).
 //! - What a hung collector has not read is [sent again](super::replay) by the node that delivered it, which may be lost with
 //!   its disk. So a peer [keeps](super::kept) those events on its own disk, before their shards let them go, and delivers them if
 //!   that run of the node goes. The log's own files have the same events, but cannot tell which were delivered, by whom or when.
@@ -40,8 +40,6 @@ const WITHIN_ZONE_FOR: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_secs(6);
 /// Of the events of a run that has gone, so that new ones do not wait behind them for long.
 const OFFERED_AT_ONCE: usize = 16_384;
-/// For so long events wait in their shard for any node to get through. After that they are put where a blackout cannot take them.
-const DEFER_AFTER: Duration = Duration::from_secs(12);
 /// Events that are put among the arrears before their shards are told.
 const DEFERRED_AT_ONCE: usize = 4096;
 
@@ -49,8 +47,6 @@ const DEFERRED_AT_ONCE: usize = 4096;
 struct State {
     /// Whether the last news of the collector was a delivery.
     is_working: bool,
-    /// Since when neither this node nor any peer has taken an event to the collector.
-    stuck_since: Option<Instant>,
     /// The entries that are being delivered for other nodes.
     borrowed: HashMap<Entry, Member>,
     /// The runs whose events are kept here, and that were out of contact at the last look.
@@ -106,7 +102,7 @@ impl StandIn {
         let mut lenders = BTreeMap::<_, Vec<_>>::new();
         {
             let mut state = self.state();
-            (state.is_working, state.stuck_since) = (true, None);
+            state.is_working = true;
             for entry in entries {
                 state.borrowed.remove(entry).inspect(|&peer| lenders.entry(peer).or_default().push(*entry));
             }
@@ -139,30 +135,28 @@ impl StandIn {
         self.state().borrowed.clear();
     }
 
-    /// Asks a peer to deliver the first entries that are not borrowed, up to `most`, or else defers them. Returns those
-    /// that need not be written now.
-    pub async fn lend(&self, host: &impl Host, entries: Vec<Entry>, most: usize) -> Vec<Entry> {
-        let own = entries.into_iter().filter(|entry| !self.state().borrowed.contains_key(entry));
-        let entries: Vec<_> = own.take(most).collect();
-        if entries.is_empty() {
+    /// Asks a peer to deliver the first entries that are not borrowed, up to `most`. All that are overdue are deferred even so, since
+    /// that peer may be just as far behind. Returns those that need not be written now.
+    pub async fn lend(&self, host: &impl Host, mut entries: Vec<Entry>, most: usize) -> Vec<Entry> {
+        entries.retain(|entry| !self.state().borrowed.contains_key(entry));
+        let first = &entries[..most.min(entries.len())];
+        if first.is_empty() {
             return entries;
         }
-        if self.ask_any(host, Errand::Deliver, &entries).await.is_ok() {
-            self.state().stuck_since = None;
-            return entries;
+        let is_lent = self.ask_any(host, Errand::Deliver, first).await.is_ok();
+        let mut placed = if is_lent { first.to_vec() } else { Vec::new() };
+        if is_lent || !host.needs_room().await {
+            let on_time = host.times_to_wait_in_memory();
+            entries.retain(|(_, entry)| entry.event().is_some_and(|it| !on_time.contains(&it.time_ms)));
         }
-        let (stuck_since, mut deferred) =
-            (*self.state().stuck_since.get_or_insert_with(Instant::now), Vec::new());
-        if stuck_since.elapsed() >= DEFER_AFTER || host.needs_room().await {
-            for entries in entries.chunks(DEFERRED_AT_ONCE) {
-                // The disk that failed has a warning of its own.
-                if self.defer(host, entries).await.is_err() {
-                    break;
-                }
-                deferred.extend(entries);
+        for entries in entries.chunks(DEFERRED_AT_ONCE) {
+            // The disk that failed has a warning of its own.
+            if self.defer(host, entries).await.is_err() {
+                break;
             }
+            placed.extend(entries);
         }
-        deferred
+        placed
     }
 
     /// Has their shards let them go, once they are among the arrears of two nodes.

@@ -4,98 +4,44 @@
 //! collector has its own cursors and connections, so none waits for another. This is how `log.collector` gets accounts, and
 //! `log.more_collectors` everything.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::fs;
-use std::io::ErrorKind;
-use std::ops::{Range, RangeInclusive};
-use std::path::{Path, PathBuf};
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use keel_functions::EventKind;
 use keel_state::ShardId;
-use serde::{Deserialize, Serialize};
 
-use super::collector::connect;
+use super::cursor::{Cursor, File, Mark, Source, this_hour};
 use super::delivery::Deliveries;
 use super::directory::ACCOUNT_FILES;
-use super::flows::FlowStore;
 use super::format::{Connection, Format};
 use super::inventory::{FileId, Page};
 use super::link::{Link, Watcher};
 use super::replay::KEPT;
 use super::report::{Report, Status};
 use super::resend::exported;
-use super::time::HOUR_MS;
-use super::{Files, GATHER, Troubles, line};
-use crate::config::Config;
+use super::{GATHER, Troubles, line};
 use crate::process::calendar_ms;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// An event that has waited for a disk is filed under its own hour. So the files of this many are looked at now and then.
-const OPEN_HOURS: u64 = 24;
 const LOOK_BACK_EVERY: Duration = Duration::from_secs(60);
 /// A collector that hangs goes on acknowledging until its socket is full, and that holds fewer reports of accounts than this.
 const UNREAD_REPORTS: usize = 150_000;
 /// So much of a file is one write.
 const PIECE: u64 = 64 << 10;
 
-/// A file of one hour: its shard's number, or the lot in a segment's name.
-type File = u64;
-
 /// One kind of event, on its way to one collector.
 pub(super) struct Tail {
-    pub kind: EventKind,
-    /// That of one of `log.more_collectors`.
-    pub name: Option<String>,
-    /// In this, the collector is `log.collector`.
-    pub config: Config,
-    pub domain: u32,
+    pub source: Source,
+    /// Its address.
+    pub collector: String,
+    /// It is behind while it takes so long to get what the disk had when it was last up to date.
+    pub behind_after: Duration,
     /// With no cursor, it begins so many hours back.
     pub first_hours: u64,
-    pub files: Files,
-    pub flows: FlowStore,
     pub troubles: Troubles,
-}
-
-/// How far the files have been sent. An old one only makes for repeats, so it is never synced.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Cursor {
-    /// Earlier ones are done.
-    from_hour: u64,
-    /// By hour and file.
-    offsets: BTreeMap<u64, BTreeMap<File, u64>>,
-}
-
-/// The end of a piece that was sent.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Mark {
-    hour: u64,
-    file: File,
-    offset: u64,
-    events: usize,
-}
-
-impl Cursor {
-    fn advance(&mut self, Mark { hour, file, offset, .. }: Mark) {
-        self.offsets.entry(hour).or_default().insert(file, offset);
-        self.reach(hour);
-    }
-
-    /// Hours are sent in order, unless the calendar has been set back.
-    fn reach(&mut self, hour: u64) {
-        let first_open = hour.saturating_sub(OPEN_HOURS);
-        if !(first_open..=hour).contains(&self.from_hour) {
-            self.from_hour = first_open;
-        }
-        self.offsets.retain(|&hour, _| hour >= self.from_hour);
-    }
-
-    /// Where the rest of a file of this length begins. One that has shrunk is another, which is being filled from a peer.
-    fn offset_in(&self, hour: u64, file: File, len: u64) -> u64 {
-        self.offsets.get(&hour).and_then(|it| it.get(&file)).copied().filter(|&it| it <= len).unwrap_or(0)
-    }
 }
 
 /// Follows what the collector must have read.
@@ -115,13 +61,13 @@ impl Watcher<Mark> for Progress<'_> {
         self.events += delivered.iter().flatten().map(|it| it.events).sum::<usize>();
         self.delivered.extend(delivered.into_iter().flatten());
         let (unread, before) =
-            (if self.tail.kind == EventKind::Accounts { UNREAD_REPORTS } else { KEPT }, self.events);
+            (if self.tail.source.kind == EventKind::Accounts { UNREAD_REPORTS } else { KEPT }, self.events);
         while let Some(mark) = self.delivered.pop_front_if(|it| self.events - it.events >= unread) {
             self.events -= mark.events;
             self.read.advance(mark);
         }
         if self.events < before {
-            self.tail.save(self.read);
+            self.tail.source.save(self.read);
         }
         self.tail.note(Ok(()));
     }
@@ -133,29 +79,28 @@ impl Watcher<Mark> for Progress<'_> {
 
 impl Tail {
     /// Runs for good. It connects only once there is something to send.
-    pub fn run(&self) {
-        let stored = self.files.hung.guard(&self.cursor_path(), |path, _| fs::read(path));
-        let mut read =
-            stored.ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_else(|| {
-                let first = Cursor {
-                    from_hour: this_hour().saturating_sub(self.first_hours),
-                    offsets: BTreeMap::new(),
-                };
-                self.save(&first);
-                first
-            });
+    pub fn run(&self, connect: impl Fn() -> Result<Connection>) {
+        let mut read = loop {
+            // A disk that fails has a warning of its own.
+            match self.source.cursor(self.first_hours) {
+                Ok(cursor) => break cursor,
+                Err(_) => sleep(LOOK_EVERY),
+            }
+        };
         loop {
-            match self.unsent(&read, read.from_hour).map(|unsent| unsent.first().map(|it| it.0)) {
+            match self.source.unsent(&read, read.from_hour).map(|unsent| unsent.first().map(|it| it.0)) {
                 // A disk that fails has a warning of its own.
                 Err(_) => {}
                 Ok(None) => read.reach(this_hour()),
                 Ok(Some(hour)) => {
+                    let before = read.from_hour;
                     read.reach(hour);
-                    self.save(&read);
+                    if read.from_hour != before {
+                        self.source.save(&read);
+                    }
                     let progress =
                         Progress { tail: self, read: &mut read, delivered: VecDeque::new(), events: 0 };
-                    let connection = connect(self.collector(), &self.config, self.domain);
-                    self.note(connection.and_then(|it| self.send_all(it, progress)));
+                    self.note(connect().and_then(|it| self.send_all(it, progress)));
                 }
             }
             sleep(LOOK_EVERY);
@@ -172,58 +117,26 @@ impl Tail {
             if look_back_at <= Instant::now() {
                 (from_hour, look_back_at) = (sent.from_hour, Instant::now() + LOOK_BACK_EVERY);
             }
-            for (hour, file, Range { mut start, end }) in self.unsent(&sent, from_hour)? {
+            let began = Instant::now();
+            for (hour, file, Range { mut start, end }) in self.source.unsent(&sent, from_hour)? {
                 while start < end
                     && let Some((messages, mark)) = self.piece(&mut *format, hour, file, start..end)?
                 {
                     link.send(messages, Some(&[mark]))?;
                     sent.advance(mark);
                     start = mark.offset;
+                    if began.elapsed() >= self.behind_after {
+                        self.note_pace(true);
+                    }
                 }
             }
+            self.note_pace(began.elapsed() >= self.behind_after);
             sleep(GATHER);
             link.look(0)?;
             if link.needs_probe() {
                 link.send(vec![format.probe(calendar_ms())], None)?;
             }
         }
-    }
-
-    /// The bytes that are still to be sent of each file, oldest first.
-    fn unsent(&self, cursor: &Cursor, from_hour: u64) -> Result<Vec<(u64, File, Range<u64>)>> {
-        let hours = from_hour.min(this_hour())..=this_hour();
-        let lengths = match self.kind {
-            EventKind::Blocks => self.lengths(hours, 0..self.config.plan.shards())?,
-            EventKind::Accounts => self.lengths(hours, ACCOUNT_FILES)?,
-            EventKind::Flows => self.flows.lengths(hours),
-        };
-        let rest = |(hour, file, len)| (hour, file, cursor.offset_in(hour, file, len)..len);
-        Ok(lengths.into_iter().map(rest).filter(|(.., bytes)| !bytes.is_empty()).collect())
-    }
-
-    fn lengths(&self, hours: RangeInclusive<u64>, numbers: Range<u16>) -> Result<Vec<(u64, File, u64)>> {
-        let mut lengths = Vec::new();
-        for hour in hours {
-            let paths = Vec::from_iter(numbers.clone().map(|it| (it, self.files.path(hour, ShardId(it)))));
-            let folder = self.files.folder(hour);
-            let look = move |_: &Path, _| {
-                let mut found = Vec::new();
-                for (number, path) in if folder.try_exists()? { paths } else { Vec::new() } {
-                    match fs::metadata(path) {
-                        Err(error) if error.kind() == ErrorKind::NotFound => {}
-                        about => found.push((hour, number.into(), about?.len())),
-                    }
-                }
-                Ok(found)
-            };
-            lengths.extend(
-                self.files
-                    .hung
-                    .guard(&self.cursor_path(), look)
-                    .context("this node's disk cannot be read")?,
-            );
-        }
-        Ok(lengths)
     }
 
     /// The messages for the first of these `bytes`, or `None` if they are not whole yet.
@@ -235,13 +148,13 @@ impl Tail {
         bytes: Range<u64>,
     ) -> Result<Option<(Vec<Vec<u8>>, Mark)>> {
         let (now_ms, mark) = (calendar_ms(), |offset, events| Mark { hour, file, offset, events });
-        if self.kind == EventKind::Flows {
-            let page = self.flows.page(hour, file, bytes.start)?;
+        if self.source.kind == EventKind::Flows {
+            let page = self.source.flows.page(hour, file, bytes.start)?;
             let mark = mark(bytes.start + page.len, page.flows.len());
             return Ok((page.len > 0).then(|| (format.flows(now_ms, &page.flows), mark)));
         }
         let (shard, end) = (ShardId(file as u16), bytes.end.min(bytes.start + PIECE));
-        let page = Page::read(&self.files, FileId { hour, shard }, bytes.start, end)?;
+        let page = Page::read(&self.source.files, FileId { hour, shard }, bytes.start, end)?;
         let offset = match page.lines().map(<[u8]>::len).sum::<usize>() {
             // The last line may be half written. Anywhere else, a piece without a whole line is damage.
             0 if end == bytes.end => return Ok(None),
@@ -249,58 +162,79 @@ impl Tail {
             whole => bytes.start + whole as u64,
         };
         let lines = page.lines().map(<[u8]>::trim_ascii_end);
-        Ok(Some(if self.kind == EventKind::Accounts {
+        Ok(Some(if self.source.kind == EventKind::Accounts {
             let is_due = |it: &Report| it.event != Status::Reset || shard.0 == ACCOUNT_FILES.start;
             let reports = Vec::from_iter(lines.filter_map(|it| Report::read(shard, it)).filter(is_due));
             (format.accounts(now_ms, &reports), mark(offset, reports.len()))
         } else {
-            let events = lines.filter_map(|it| exported(&self.config.plan, shard, line::event(shard, it)?));
+            let events = lines.filter_map(|it| Some(exported(shard, line::event(shard, it)?)));
             let events = Vec::from_iter(events.flatten());
             (format.events(now_ms, &events), mark(offset, events.len()))
         }))
     }
 
-    fn collector(&self) -> &str {
-        self.config.log.collector.as_deref().expect("there is no tail without a collector")
-    }
-
     fn note(&self, outcome: Result<()>) {
-        let log = format!("the log of {}", <&str>::from(self.kind));
-        let sink =
-            self.name.as_ref().map_or("the collector".to_owned(), |name| format!("the collector `{name}`"));
-        let outcome = outcome.with_context(|| self.collector().to_owned());
-        self.troubles.note_of(&log, &sink, "its events wait on two disks", &outcome);
+        self.note_with("", "its events wait on two disks", outcome);
     }
 
-    fn cursor_path(&self) -> PathBuf {
-        let to = self.name.as_ref().map(|name| format!("-to-{name}")).unwrap_or_default();
-        self.files.root().join(format!("{}-sent{to}.json", <&str>::from(self.kind)))
+    /// Apart from the other warning, which each delivery ends.
+    fn note_pace(&self, is_behind: bool) {
+        let outcome = if is_behind { Err(anyhow!("it is behind")) } else { Ok(()) };
+        self.note_with(" in time", "it misses what the disks delete before it has caught up", outcome);
     }
 
-    fn save(&self, cursor: &Cursor) {
-        let bytes = serde_json::to_vec(cursor).expect("its keys are numbers");
-        let write = move |path: &Path, _| {
-            let draft = path.with_extension("new");
-            fs::write(&draft, bytes).and_then(|()| fs::rename(draft, path))
-        };
-        // A disk that fails has a warning of its own.
-        let _ = self.files.hung.guard(&self.cursor_path(), write);
+    fn note_with(&self, how: &str, consequence: &str, outcome: Result<()>) {
+        let log = format!("the log of {}", <&str>::from(self.source.kind));
+        let name = self.source.name.as_ref().map(|name| format!(" `{name}`")).unwrap_or_default();
+        let outcome = outcome.with_context(|| self.collector.clone());
+        self.troubles.note_of(&log, &format!("the collector{name}{how}"), consequence, &outcome);
     }
-}
-
-fn this_hour() -> u64 {
-    calendar_ms() / HOUR_MS
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+    use std::net::TcpListener;
+
+    use keel_functions::{BlockEvent, LogEntry};
+
     use super::*;
+    use crate::block_log::fixtures::{Scratch, event, ipfix_to, plan};
+    use crate::block_log::{Files, FlowStore};
 
     #[test]
-    fn a_cursor_follows_a_calendar_that_is_set_back() {
-        let mut cursor = Cursor { from_hour: 1002, offsets: BTreeMap::new() };
-        cursor.advance(Mark { hour: 1000, file: 7, offset: 50, events: 1 });
-        assert_eq!(cursor.offset_in(1000, 7, 80), 50);
-        assert!(cursor.from_hour < 1000, "an event may wait in an earlier hour");
+    fn a_collector_is_warned_of_for_as_long_as_it_is_behind() {
+        let (folder, troubles, (shard, entry)) = (Scratch::new(), Troubles::default(), event(1));
+        let (files, LogEntry::Event(block, serial)) = (Files::at(folder.path().to_owned(), plan()), entry)
+        else {
+            unreachable!()
+        };
+        files
+            .append(&vec![
+                (shard, LogEntry::Event(BlockEvent { time_ms: calendar_ms(), ..block }, serial));
+                50_000
+            ])
+            .unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        socket2::SockRef::from(&listener).set_recv_buffer_size(4096).unwrap();
+        let collector = listener.local_addr().unwrap().to_string();
+        let source = Source { kind: EventKind::Blocks, name: None, flows: FlowStore::new(&files, 1), files };
+        let tail =
+            Tail { source, collector, behind_after: LOOK_EVERY, first_hours: 1, troubles: troubles.clone() };
+        std::thread::spawn(move || tail.run(|| ipfix_to(&tail.collector)));
+
+        let (mut stream, is_behind) =
+            (listener.accept().unwrap().0, || troubles.list().concat().contains("it is behind"));
+        stream.set_read_timeout(Some(LOOK_EVERY)).unwrap();
+        let mut read_slowly = |_| {
+            sleep(Duration::from_millis(20));
+            _ = stream.read(&mut [0; 4096]);
+            is_behind()
+        };
+        assert!((0..300).any(&mut read_slowly), "it is never warned of");
+        assert!((0..20).all(&mut read_slowly), "a delivery ends the warning");
+        assert!((0..3000).any(|turn| !read_slowly(turn)), "the warning never ends");
+        // The thread goes on calling this port, so no other test may get it.
+        std::mem::forget(listener);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -189,11 +189,17 @@ fn knock(server: SocketAddr) -> io::Result<(Instant, bool)> {
 
 impl Udp {
     pub fn connect(collector: &str) -> Result<Box<dyn Transport>> {
-        // Blocks and flows share the node's one error a second, so their connections take turns.
-        static TURN: Mutex<()> = Mutex::new(());
-        let _turn = TURN.lock();
-        std::thread::sleep(QUIET_FIRST);
+        static TURNS: Mutex<BTreeMap<IpAddr, Arc<Mutex<()>>>> = Mutex::new(BTreeMap::new());
         let (socket, server, knocked) = connect_to_any(collector, |address| {
+            // All connections to one server share its one error a second, so they take turns.
+            let turn = TURNS
+                .lock()
+                .expect("nothing panics under this lock")
+                .entry(address.ip())
+                .or_default()
+                .clone();
+            let _turn = turn.lock();
+            std::thread::sleep(QUIET_FIRST);
             let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
             socket.connect(&address.into())?;
             Ok((socket, address, knock(address)?))
@@ -277,5 +283,16 @@ mod tests {
         assert_eq!(udp.write(b"event").unwrap(), 5);
         std::thread::sleep(REFUSAL_WITHIN);
         assert_eq!(udp.unacknowledged().unwrap(), 0);
+    }
+
+    #[test]
+    fn connections_over_udp_to_different_servers_do_not_wait_for_each_other() {
+        let began = Instant::now();
+        std::thread::scope(|scope| {
+            for host in 1..=24 {
+                scope.spawn(move || Udp::connect(&format!("127.0.7.{host}:1")).unwrap());
+            }
+        });
+        assert!(began.elapsed() < 12 * QUIET_FIRST);
     }
 }

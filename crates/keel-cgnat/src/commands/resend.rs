@@ -90,7 +90,7 @@ impl Resend {
             let mut resending = Resending::new(&nodes, client.credentials(), times, connection, rate)?;
             let is_usual = |kind: Kind| further.is_none_or(|it| it.events.contains(&kind.into()));
             let wants = |kind| self.only.map_or(is_usual(kind), |only| only == kind);
-            let blocks = if wants(Kind::Blocks) { resending.blocks(&config.plan).await? } else { 0 };
+            let blocks = if wants(Kind::Blocks) { resending.blocks().await? } else { 0 };
             let flows = if wants(Kind::Flows) { resending.flows().await? } else { 0 };
             let accounts = if wants(Kind::Accounts) { resending.accounts().await? } else { 0 };
             resending.finish()?;

@@ -225,13 +225,18 @@ impl BlockEvent {
     /// What it says of each subscriber.
     pub fn for_each_subscriber(self) -> impl Iterator<Item = Self> {
         let parts = self.run().into_iter().flat_map(Run::each).map(move |part| self.for_part(part));
-        parts.chain(self.run.is_none().then_some(self))
+        parts.chain(self.run.is_none_or(|it| it.subscribers == 0).then_some(self))
     }
 
     /// The first and the last port of its subscriber. `None` if the plan has no blocks.
     pub fn ports(&self, plan: &crate::Plan) -> Option<[u16; 2]> {
         let first = self.block.port();
         Some(self.run.map_or(plan.nat.as_ref()?.logged_block_around(first), |it| [first, it.last_port]))
+    }
+
+    /// The same event, whose [ports](Self::ports) end at `last_port` under any plan, as a rebuilt cluster needs. That is a run of none.
+    pub fn ending_at(self, last_port: u16) -> Self {
+        Self { run: self.run.or(Some(Extent { last_port, subscribers: 0 })), ..self }
     }
 
     /// The event in a report, and the sinks that have yet to confirm it.

@@ -43,6 +43,8 @@ use crate::process::{calendar_ms, spawn};
 pub(super) const FIRST_DOMAIN: u32 = 1 << u16::BITS;
 const LOG: &str = "the log of flows";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Once in so many looks, a node sees that its disk and its twins' still have all their segments.
+const LOOKS_IN_STOCKTAKING: u64 = 20;
 /// A disk that is short of room is warned of until no file has had to go early for so long.
 const SHORT_FOR: Duration = Duration::from_secs(600);
 
@@ -105,10 +107,10 @@ impl<H: FlowHost> FlowLog<H> {
     /// It never waits for this node's disk.
     async fn watch(&self) {
         let twins = self.twins();
-        loop {
+        for look in 1_u64.. {
             sleep(LOOK_EVERY).await;
             let Some(contacts) = self.host.contacts().await else { continue };
-            twins.compare(&contacts).await;
+            twins.compare(&contacts, look % LOOKS_IN_STOCKTAKING == 0).await;
         }
     }
 
@@ -116,8 +118,11 @@ impl<H: FlowHost> FlowLog<H> {
     async fn tend(&self) {
         let Self { host, store, troubles, .. } = self;
         let (mut twins, mut short_at) = (self.twins(), None);
-        loop {
+        for look in 1_u64.. {
             let mut outcome = store.load().and(store.expire(store.uptime_s(), calendar_ms()));
+            if look % LOOKS_IN_STOCKTAKING == 0 {
+                outcome = outcome.and(store.take_stock());
+            }
             match store.make_room(|| store.is_short_of_room()) {
                 Ok(true) => short_at = Some(Instant::now()),
                 other => outcome = outcome.and(other.map(drop)),

@@ -1,6 +1,6 @@
 //! The segments that one node has, in the folder `NODE/flows`.
 //!
-//! One that cannot be written there, or may not be yet, stays in memory. Its shards then keep its events until they are delivered.
+//! One that cannot be written there stays in memory. Its shards then keep its events until they are delivered.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -100,6 +100,37 @@ impl FlowStore {
         Ok(())
     }
 
+    /// Forgets what the folder no longer has, as when the disk was swapped while the node ran. The twins then find that it lacks that.
+    pub(super) fn take_stock(&self) -> Result<()> {
+        let known = Vec::from_iter(
+            self.select(|it| it.is_on_disk).into_iter().map(|(name, it)| (name, self.path(name), it.len)),
+        );
+        let look = move |_: &Path, progress: Progress| {
+            let mut lacking = Vec::new();
+            for (name, path, len) in known {
+                progress.note();
+                match fs::metadata(path).map(|it| it.len().saturating_sub(HEADER_LEN)) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => lacking.push((name, None)),
+                    Ok(left) if left < len => lacking.push((name, Some(left))),
+                    _ => {}
+                }
+            }
+            Ok(lacking)
+        };
+        let lacking = self
+            .0
+            .hung
+            .guard(&self.0.folder, look)
+            .with_context(|| format!("cannot read {}", self.0.folder.display()))?;
+        for (name, left) in lacking {
+            match left {
+                Some(left) => self.update(name, |it| it.len = left),
+                None => drop(self.state().segments.remove(&name)),
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if [`load`](Self::load) has passed over a file. Only for a folder that no node is using.
     pub(super) fn check_all_opened(&self) -> Result<()> {
         for file in fs::read_dir(&self.0.folder).into_iter().flatten() {
@@ -110,7 +141,7 @@ impl FlowStore {
         Ok(())
     }
 
-    pub(super) fn check_loaded(&self) -> Result<()> {
+    pub(in crate::block_log) fn check_loaded(&self) -> Result<()> {
         ensure!(self.0.is_loaded.load(Ordering::Relaxed), "it has not read its folder of flows yet");
         Ok(())
     }
@@ -212,6 +243,17 @@ impl FlowStore {
         let state = self.state();
         let of_hours = state.segments.range(names_in(hours));
         of_hours.map(|(name, it)| (name.began_ms / HOUR_MS, name.lot, it.len)).collect()
+    }
+
+    /// The lot and the length of each segment of this `hour` that has no later event.
+    pub(in crate::block_log) fn ended_within(&self, hour: u64) -> Result<BTreeMap<u64, u64>> {
+        self.check_loaded()?;
+        let state = self.state();
+        let ended = state
+            .segments
+            .range(names_in(hour..=hour))
+            .filter(|(_, it)| it.header.times_ms[1] / HOUR_MS <= hour);
+        Ok(ended.map(|(name, it)| (name.lot, it.len)).collect())
     }
 
     /// From such a segment. It is empty if that has been deleted.

@@ -229,7 +229,7 @@ impl Cluster {
         for (name, _) in store.select(|_| true) {
             store.update(name, |it| it.header.idle_from_s -= 10);
         }
-        self.log(node).twins().compare(&contacts).await;
+        self.log(node).twins().compare(&contacts, false).await;
         self.log(node).twins().repair(&contacts).await.unwrap();
         store.save().unwrap();
     }
@@ -336,6 +336,42 @@ async fn a_new_connection_begins_with_what_a_socket_can_hold_and_a_twin_sends_no
     let earliest = second.got().into_iter().min().unwrap();
     assert!((45_000..=50_000).contains(&earliest), "{earliest}");
     second.expect(earliest..all).await;
+}
+
+#[tokio::test]
+async fn a_disk_that_loses_its_segments_while_its_node_runs_is_refilled() {
+    let cut_short = |path: &PathBuf| fs::File::options().write(true).open(path)?.set_len(HEADER_LEN + 9);
+    for lose in [|path: &PathBuf| fs::remove_file(path), cut_short] {
+        let mut cluster = Cluster::new("...").await;
+        cluster.report(2, 0..5).await;
+        cluster.tend(2).await;
+        cluster
+            .log(2)
+            .store
+            .update(cluster.log(2).store.select(|_| true)[0].0, |it| it.header.cursor.read = it.len);
+        lose(&cluster.files(0)[0]).unwrap();
+        cluster.log(0).store.take_stock().unwrap();
+        cluster.log(2).twins().compare(&cluster.contacts(2), true).await;
+        cluster.tend(2).await;
+        assert_eq!((cluster.counts(), cluster.doubt(2)), (vec![5, 0, 5], None));
+    }
+}
+
+#[tokio::test]
+async fn a_new_collector_gets_a_segment_that_began_before_its_first_hour_and_went_on_into_that() {
+    use crate::block_log::cursor::{Source, this_hour};
+    let (cluster, start_ms) = (Cluster::new(".").await, this_hour() * 3_600_000);
+    let (flows, files) = (cluster.log(0).store, Files::at(cluster.root.path().join("n0"), plan()));
+    for (lot, last_ms) in [(1, start_ms - 1), (2, start_ms)] {
+        let name = Name { began_ms: start_ms - 9, lot };
+        let header =
+            segment::Header { times_ms: [name.began_ms, last_ms], ..segment::Header::unknown(name, 0) };
+        flows.write((name, 0), header, &[1, 0]).unwrap();
+    }
+    let source = Source { kind: keel_functions::EventKind::Flows, name: None, files, flows };
+    let cursor = source.cursor(0).unwrap();
+    let lots = Vec::from_iter(source.unsent(&cursor, cursor.from_hour).unwrap().into_iter().map(|it| it.1));
+    assert!(lots == [2] || this_hour() * 3_600_000 > start_ms, "{lots:?}");
 }
 
 #[tokio::test]

@@ -104,12 +104,12 @@ impl Twins {
         outcome
     }
 
-    /// Asks each twin about the segments that are in doubt, and each new run of one about all.
-    pub async fn compare(&self, contacts: &Contacts) {
+    /// Asks each twin about the segments that are in doubt, and each new run of one about all. So are all, if it is to be `thorough`.
+    pub async fn compare(&self, contacts: &Contacts, thorough: bool) {
         for node in &contacts.present {
             let is_asked = |it: &Segment| {
                 it.header.twin == Some(node.member.node)
-                    && (it.is_in_doubt() || it.len_at(node.member).is_none())
+                    && (thorough || it.is_in_doubt() || it.len_at(node.member).is_none())
             };
             let names = Vec::from_iter(self.store.select(is_asked).into_iter().map(|(name, _)| name));
             if !names.is_empty() {
@@ -127,6 +127,10 @@ impl Twins {
                 self.store.update(name, |it| {
                     let has_expired = it.undelivered() == 0 && self.store.idle_s(it) + 60 >= keep_s;
                     if it.header.twin == Some(node.member.node) {
+                        // Its disk may have lost some. One that is still being written may have got more since it answered.
+                        if self.store.is_closed(it) {
+                            it.mirrored = None;
+                        }
                         take_note(it, node.member, copy, is_sending, has_expired);
                     }
                 });

@@ -64,7 +64,9 @@ impl<'a> Pass<'a> {
         };
         for (node, (_, reply)) in nodes.into_iter().zip(replies) {
             match reply {
-                Ok(Reply::Listing(listing)) => pass.peers.push(Peer { node, listing }),
+                Ok(Reply::Listing(listing)) => {
+                    pass.peers.push(Peer { node, listing: listing.without_unread() })
+                }
                 Err(error) if error.is::<DiskError>() && is_written_off(&node.name) => {
                     pass.written_off.insert(&node.name, format!("{error:#}"));
                 }
