@@ -1,4 +1,4 @@
-//! The one clock that Keel reads.
+//! The clocks that Keel reads.
 
 use std::time::Duration;
 
@@ -7,6 +7,11 @@ use nix::time::{ClockId, clock_gettime};
 /// Time since the machine started. Unlike `Instant`, it goes on while the machine is suspended.
 pub fn uptime() -> Duration {
     clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has a boot clock").into()
+}
+
+/// For how long the calling thread has had a CPU.
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("Linux has a clock for each thread").into()
 }
 
 /// The most by which the calendar may be wrong, or `None` if no service such as NTP has told the kernel that it is in step.

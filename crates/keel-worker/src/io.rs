@@ -47,6 +47,9 @@ pub trait Io: Output {
     /// Reads the node's clock.
     fn now(&self) -> Time;
 
+    /// For how long the worker has had a CPU.
+    fn cpu_time(&self) -> std::time::Duration;
+
     /// Lets the node's [`Watchdog`](crate::Watchdog) see how far the worker has got.
     fn show_progress(&mut self, progress: Progress);
 

@@ -102,6 +102,10 @@ impl Io for Queues {
         self.clock.get()
     }
 
+    fn cpu_time(&self) -> Duration {
+        self.now().since(Time::default())
+    }
+
     fn show_progress(&mut self, progress: Progress) {
         self.shown.push(progress.step_ended);
     }

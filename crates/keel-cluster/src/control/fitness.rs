@@ -24,7 +24,10 @@ const BAD_STRETCHES: u32 = 3;
 const MUCH_DROPPED: f64 = 0.1;
 /// A worker has room unless it is late for this share of a stretch.
 const OFTEN_LATE: f64 = 0.25;
-/// A failing worker is slow if it gets through less than this share of what its peers' would. If not, it is flooded, and so would they be.
+/// A failing worker is starved if it had a CPU for less than this share of the time in which it had work. If not, it is flooded, and so
+/// would its peers be. No count of packets can tell that: a flood makes the owner's dearer than those that its peers only hand off.
+const STARVED: f64 = 0.5;
+/// A starved worker is slow if it gets through less than this share of what its peers' would. Their machines may be just as crowded.
 const SLOW: f64 = 2.0 / 3.0;
 /// After a failover, a survivor's time goes to copies for a while.
 const BUSY_FOR: Duration = Duration::from_secs(5);
@@ -46,6 +49,8 @@ pub(super) struct SelfCheck {
     looked_at: Time,
     /// When each ended.
     lapses: VecDeque<Time>,
+    /// The same, with the stalls that were too short for a lapse, but are one to a peer that hears nobody else.
+    silences: VecDeque<Time>,
     busy_until: Time,
     /// Why it should be out, and until when.
     sentence: Option<(Unfit, Time)>,
@@ -79,6 +84,9 @@ struct Stretch {
     beyond_hold: Duration,
     overflowing: Duration,
     busy: Duration,
+    /// Input was waiting.
+    behind: Duration,
+    cpu_time: Duration,
     handled: u64,
     /// While it was late.
     dropped: u64,
@@ -88,6 +96,10 @@ impl Stretch {
     fn is_bad(&self) -> bool {
         self.dropped as f64 > MUCH_DROPPED * (self.handled + self.dropped) as f64
             || self.beyond_hold.max(self.overflowing) > self.length.mul_f64(MUCH_DROPPED)
+    }
+
+    fn is_starved(&self) -> bool {
+        self.cpu_time < self.busy.max(self.behind).max(self.overflowing).mul_f64(STARVED)
     }
 
     fn has_room(&self) -> bool {
@@ -106,26 +118,31 @@ impl WorkerCheck {
         let (new, old) = (report.delivery, std::mem::replace(&mut self.delivery, report.delivery));
         let Some(reported_at) = self.reported_at.replace(now) else { return self.counted_at = now };
         self.present.busy += new.busy.saturating_sub(old.busy);
+        self.present.cpu_time += new.cpu_time.saturating_sub(old.cpu_time);
         self.present.handled += new.handled.saturating_sub(old.handled);
         self.present.overflowing += new.overflowing.saturating_sub(old.overflowing);
         self.hold = report.hold;
         let wait = now.since(reported_at.min(report.read_up_to));
-        let is_late = new.is_overloaded || wait > grace;
+        let is_behind = wait > grace;
+        let is_late = new.is_overloaded || is_behind;
         self.present.dropped += if is_late { new.dropped.saturating_sub(old.dropped) } else { 0 };
-        self.count_time(now, wait, is_late);
+        self.count_time(now, wait, is_late, is_behind);
     }
 
     /// A worker reports only between rounds, and those of a very slow one take seconds.
     fn note_silence(&mut self, now: Time) {
         if let Some(reported_at) = self.reported_at.filter(|_| now.since(self.counted_at) >= STRETCH) {
-            self.count_time(now, now.since(reported_at), true);
+            self.count_time(now, now.since(reported_at), true, true);
         }
     }
 
     /// Its input has had to `wait` for so long.
-    fn count_time(&mut self, now: Time, wait: Duration, is_late: bool) {
+    fn count_time(&mut self, now: Time, wait: Duration, is_late: bool, is_behind: bool) {
         let (length, stretch) = (now.since(std::mem::replace(&mut self.counted_at, now)), &mut self.present);
         stretch.length += length;
+        if is_behind {
+            stretch.behind += length;
+        }
         if is_late {
             stretch.late += length;
             stretch.beyond_hold += wait.saturating_sub(self.hold).min(length);
@@ -147,6 +164,7 @@ impl SelfCheck {
             Some((why, _)) if self.is_aside => Fitness::Aside(why),
             Some(_) => Fitness::Failing,
             None if stretches().any(Stretch::is_bad) || self.lapses.len() >= LAPSES / 2 => Fitness::Failing,
+            None if self.silences.len() >= LAPSES / 2 => Fitness::Strained,
             // Or the last to get over a trouble that all have shared would stand aside.
             None if self.workers.iter().any(|it| it.with_room_in_a_row < BAD_STRETCHES) => Fitness::Strained,
             None => {
@@ -186,10 +204,13 @@ impl Control {
     /// Takes in that a peer hears this node. A stall is a lapse only if the peers would not have sat it out.
     pub(super) fn note_touch(&mut self, now: Time) {
         let (timers, check) = (self.detector.timers(), &mut self.self_check);
-        let was_cut_off =
-            std::mem::take(&mut check.out_of_touch_for) > self.settings.min_timeout + 2 * timers.heartbeat();
-        let gap = check.in_touch_at.replace(now).map(|at| now.since(at));
-        if gap.is_some_and(|gap| was_cut_off || gap > timers.timeout() + timers.heartbeat()) {
+        let longest = self.settings.min_timeout + 2 * timers.heartbeat();
+        let was_cut_off = std::mem::take(&mut check.out_of_touch_for) > longest;
+        let Some(gap) = check.in_touch_at.replace(now).map(|at| now.since(at)) else { return };
+        if gap > longest {
+            check.silences.push_back(now);
+        }
+        if was_cut_off || gap > timers.timeout() + timers.heartbeat() {
             check.lapses.push_back(now);
             check.prolong(now);
         }
@@ -232,7 +253,9 @@ impl Control {
         }
         check.out_of_touch_for +=
             now.since(std::mem::replace(&mut check.looked_at, now)).min(self.settings.stall());
-        while check.lapses.pop_front_if(|at| now.since(*at) > LAPSES_WITHIN).is_some() {}
+        for ends in [&mut check.lapses, &mut check.silences] {
+            while ends.pop_front_if(|at| now.since(*at) > LAPSES_WITHIN).is_some() {}
+        }
         if check.sentence.take_if(|(_, until)| now >= *until).is_some() {
             info!("this node has been well for {:?}, and serves again", check.absence);
             // One more lapse is enough, for as long as the earlier ones count.
@@ -254,7 +277,7 @@ impl Control {
                 && !peer.view.unrouted
                 && (peer.view.fitness != Fitness::Failing || peer.member.node > self.me.node)
         };
-        let is_needed = !self.can_be_spared_by(now, stays);
+        let is_needed = !self.can_be_spared_by(now, stays) || self.is_needed_for_a_stop();
         // While it hears nobody it is of no use, and after that it takes a moment to hear everybody.
         let (patience, check) = (self.detector.turn() + self.timers().timeout(), &mut self.self_check);
         let is_in_touch = check.out_of_touch_for <= self.settings.min_timeout;
@@ -266,7 +289,8 @@ impl Control {
         let check = &self.self_check;
         let failing =
             check.workers.iter().filter(|it| it.bad_in_a_row >= BAD_STRETCHES && now >= check.busy_until);
-        let own_pace = failing.map(|it| pace(it.finished.handled, it.finished.length)).min_by(f64::total_cmp);
+        let starved = failing.filter(|it| it.finished.is_starved());
+        let own_pace = starved.map(|it| pace(it.finished.handled, it.finished.length)).min_by(f64::total_cmp);
         let flaps = check.lapses.len() >= LAPSES;
         if own_pace.is_none() && !flaps {
             return None;

@@ -123,6 +123,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         ],
         rival: weigh((2048..4096).map(ShardId)),
         has_recovered: true,
+        is_stopping: true,
         excused: all(),
         fitness: crate::heartbeat::Fitness::Fit { pace: u16::MAX },
         senders: vec![u32::MAX; SENDERS_IN_HEARTBEAT],

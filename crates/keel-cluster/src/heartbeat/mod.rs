@@ -2,7 +2,7 @@
 
 mod parts;
 
-use keel_state::{Entry, Epoch, Formats, NodeId, ShardId};
+use keel_state::{Entry, Epoch, Formats, NodeId, ShardId, Since};
 use serde::{Deserialize, Serialize};
 
 pub use self::parts::{BeaconPort, RouterLoss, Traffic, Unfit};
@@ -103,6 +103,9 @@ pub(crate) struct View {
     pub excused: NodeSet,
     /// How well it does its share.
     pub fitness: Fitness,
+    /// It has been told to stop.
+    #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
+    pub is_stopping: bool,
 }
 
 impl View {

@@ -77,7 +77,7 @@ pub(crate) enum Fitness {
 /// Why a node that runs has given up its shards and its routes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unfit {
-    /// It kept dropping packets for want of time, and got through far fewer than its peers can.
+    /// It kept dropping packets for want of a CPU, and got through far fewer than its peers can.
     Slow,
     /// It kept losing touch with all its peers.
     Flapping,

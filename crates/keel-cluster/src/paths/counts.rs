@@ -66,6 +66,8 @@ pub struct Delivery {
     pub dropped: u64,
     /// The time that it has worked.
     pub busy: Duration,
+    /// The time that it has had a CPU.
+    pub cpu_time: Duration,
     /// The time between reads that has ended with a ring full. Nobody can count the packets that were lost in it.
     pub overflowing: Duration,
     /// Whether it is overloaded at present.

@@ -16,6 +16,7 @@ mod readmission;
 mod slow_etcd;
 mod standing_aside;
 mod starved;
+mod stopping;
 mod stranded;
 mod two_runs;
 mod unrouted;

@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
-use keel_cluster::{Delivery, PathReport, Readiness, Unfit};
+use keel_cluster::{Delivery, Duty, PathReport, Readiness, Unfit};
 use keel_state::testing::member;
 
 use crate::cluster::Cluster;
 
-/// The packets that a worker is offered in a millisecond, and those that it can handle.
+/// The packets that a worker is offered in a millisecond, and those that it can handle with its share of a CPU.
 #[derive(Clone, Copy)]
 struct Load {
     offered: u64,
     capacity: u64,
+    cpu: f64,
 }
 
-const WELL: Load = Load { offered: 500, capacity: 1000 };
-const SLOW: Load = Load { offered: 500, capacity: 200 };
+const WELL: Load = Load { offered: 500, capacity: 1000, cpu: 1.0 };
+const SLOW: Load = Load { offered: 500, capacity: 200, cpu: 0.2 };
 
 struct Loaded {
     cluster: Cluster,
@@ -32,8 +33,12 @@ struct Loaded {
 
 impl Loaded {
     fn new(nodes: usize) -> Self {
+        Self::with_copies(nodes, 2)
+    }
+
+    fn with_copies(nodes: usize, copies: usize) -> Self {
         let (loads, deliveries) = (vec![WELL; nodes], vec![Delivery::default(); nodes]);
-        let cluster = Cluster::new(nodes, 2, 6 * nodes).in_newest_format();
+        let cluster = Cluster::new(nodes, copies, 6 * nodes).in_newest_format();
         let mut loaded = Self {
             cluster,
             loads,
@@ -54,12 +59,14 @@ impl Loaded {
             self.cluster.stalled = if self.ms % 137 < 135 { self.starved.clone() } else { Vec::new() };
             for node in 0..self.loads.len() {
                 let is_stalled = self.cluster.stalled.contains(&node);
-                let (is_routed, Load { offered, capacity }) = (self.is_routed(node), self.loads[node]);
+                let (is_routed, Load { offered, capacity, cpu }) = (self.is_routed(node), self.loads[node]);
                 let offered = if is_routed { offered } else { 0 };
                 let handled = if is_stalled { 0 } else { offered.min(capacity) };
                 let delivery = &mut self.deliveries[node];
                 delivery.handled += handled;
-                delivery.busy += Duration::from_micros(1000 * handled / capacity);
+                let busy = Duration::from_micros(1000 * handled / capacity);
+                delivery.busy += busy;
+                delivery.cpu_time += busy.mul_f64(cpu);
                 if self.stuttering.contains(&node) {
                     delivery.overflowing +=
                         Duration::from_micros(1000 * (offered - handled) / offered.max(1));
@@ -173,7 +180,7 @@ fn a_node_that_drops_nothing_itself_goes_if_it_acknowledges_too_late() {
 
 #[test]
 fn nobody_is_replaced_while_most_are_slow_or_for_a_flood_or_a_peers_fault() {
-    let flooded = Load { offered: 3000, capacity: 1000 };
+    let flooded = Load { offered: 3000, ..WELL };
     for loads in [[SLOW; 4], [SLOW, SLOW, SLOW, WELL], [flooded, WELL, WELL, WELL]] {
         let mut it = Loaded::new(4);
         it.loads = loads.into();
@@ -188,6 +195,41 @@ fn nobody_is_replaced_while_most_are_slow_or_for_a_flood_or_a_peers_fault() {
         it.run(10);
     }
     assert!(it.cluster.failovers.is_empty() && it.cluster.withdrew.is_empty());
+}
+
+#[test]
+fn the_owner_of_a_flooded_shard_stays_however_cheap_its_peers_hand_offs_are() {
+    for nodes in [3, 12] {
+        let mut it = Loaded::new(nodes);
+        it.loads = vec![Load { offered: 2000, capacity: 5000, ..WELL }; nodes];
+        it.loads[1] = Load { offered: 6000, capacity: 400, ..WELL };
+        it.run(10_000);
+        assert!(it.cluster.failovers.is_empty() && it.cluster.withdrew.is_empty(), "of {nodes}");
+    }
+}
+
+#[test]
+fn a_node_stays_although_all_its_peers_keep_stalling_together() {
+    let mut it = Loaded::new(3);
+    for stall in [12, 30].into_iter().chain([60; 15]) {
+        it.cluster.stalled = vec![1, 2];
+        it.cluster.run(stall);
+        assert!((0..940).all(|_| (it.run(1), it.reasons(0).is_empty()).1));
+    }
+}
+
+#[test]
+fn a_node_that_stands_aside_takes_the_third_copies_of_one_that_stops() {
+    let mut it = Loaded::with_copies(4, 3);
+    assert!((0..8).any(|_| !it.flap(2)));
+    it.cluster.register(&it.cluster.registration(0).with_duty(Duty::Leave));
+    let has_left = |it: &Loaded| it.cluster.map.iter().flatten().all(|entry| !entry.lists(member(0)));
+    let flap_and_rest = |_| {
+        it.flap(2);
+        it.run(1000);
+        has_left(&it)
+    };
+    assert!((0..20).any(flap_and_rest));
 }
 
 #[test]

@@ -140,7 +140,22 @@ fn a_dead_collector_gets_what_it_missed_after_a_blackout() -> Result<()> {
 
 #[test]
 fn nodes_that_are_all_stopped_under_churn_log_the_last_ports_first() -> Result<()> {
+    expect_a_stop_to_log_the_last_ports(|_| Ok(()))
+}
+
+#[test]
+fn they_do_so_beside_a_drained_node() -> Result<()> {
+    expect_a_stop_to_log_the_last_ports(|lab| lab.keel(&["drain", "n2"]).map(drop))
+}
+
+#[test]
+fn they_do_so_while_etcd_is_down() -> Result<()> {
+    expect_a_stop_to_log_the_last_ports(|lab| (0..3).try_for_each(|node| lab.cluster().kill_etcd(node)))
+}
+
+fn expect_a_stop_to_log_the_last_ports(before: fn(&TestLab) -> Result<()>) -> Result<()> {
     let lab = TestLab::of(&spec(3, &["log.directory=blocks"])?)?;
+    before(&lab)?;
     let (capture, _server) = (Capture::start(&lab, Side::Outside)?, udp(&lab, Side::Outside, server(1, 9))?);
     let (forger, (stop, stopped)) = (Forger::new(&lab.host(Side::Inside))?, mpsc::channel());
     let churn = thread::spawn(move || churn(&forger, &stopped));

@@ -1,14 +1,15 @@
 //! How a node that is told to stop gives its shards away first.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use keel_cluster::{Duty, Registration};
+use anyhow::{Result, ensure};
+use keel_cluster::Duty;
 use keel_etcd::Etcd;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-use super::control_thread::ControlThread;
+use super::control_thread::{ControlThread, Input};
 use super::introspection::Introspection;
 use crate::process::{StopSignals, block_on, spawn};
 
@@ -67,8 +68,34 @@ async fn told_while_hung(introspection: &Introspection) -> Result<()> {
     }
 }
 
-/// While too few nodes can take its shards it waits: another may have just failed, and left it the only copy.
 async fn drain(etcd: &Etcd, introspection: &Introspection) -> Result<()> {
+    let leave = async {
+        let Err(why) = shards_to_go(introspection).await else { return Ok(()) };
+        // What waits in the shards that it still has may not be in any memory for long.
+        ensure!(introspection.extension.finish().await.is_some(), "{why}, and the logs may be unfinished");
+        Err(why)
+    };
+    tokio::select! {
+        left = leave => left,
+        never = announce(etcd, introspection) => match never {},
+    }
+}
+
+/// Tells the peers, and etcd once that is in reach.
+async fn announce(etcd: &Etcd, introspection: &Introspection) -> Infallible {
+    loop {
+        introspection.control_thread.try_send(Input::Stopping);
+        if let Some(view) = introspection.view().await.filter(|it| it.me.duty == Duty::Serve) {
+            // An operator's drain outlasts this run, and must stay.
+            let leave = |duty| if duty == Duty::Drain { duty } else { Duty::Leave };
+            let _ = etcd.change_duty(|node| node.member == view.me.member, leave).await;
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// While too few nodes can take its shards it waits: another may have just failed, and left it the only copy.
+async fn shards_to_go(introspection: &Introspection) -> Result<()> {
     let (mut map, mut changed_at, mut held_at) = (Vec::new(), Instant::now(), Instant::now());
     loop {
         ensure!(
@@ -77,27 +104,17 @@ async fn drain(etcd: &Etcd, introspection: &Introspection) -> Result<()> {
         );
         sleep(LOOK_EVERY).await;
         let Some(view) = introspection.view().await else { continue };
-        let me = view.me.member;
-        if view.me.duty == Duty::Serve {
-            // An operator's drain outlasts this run, and must stay. If etcd is out of reach this is tried again.
-            let leave = |duty| if duty == Duty::Drain { duty } else { Duty::Leave };
-            let _ = etcd.change_duty(|node| node.member == me, leave).await;
-        }
         if view.map != map {
             (map, changed_at) = (view.map, Instant::now());
         }
         // A failure elsewhere can bring it shards again, up to the last moment. A kept copy counts: until the shard is
         // protected, it may be the only other complete one.
-        if map.iter().flatten().any(|entry| entry.lists(me)) || view.me.duty == Duty::Serve {
+        if map.iter().flatten().any(|entry| entry.lists(view.me.member)) || view.me.duty == Duty::Serve {
             held_at = Instant::now();
         } else if held_at.elapsed() >= LINGER {
             return Ok(());
         }
-        let is_staying = |node: &Registration| node.member != me && node.duty != Duty::Leave;
-        if !view.members.iter().any(is_staying) {
-            let finished = introspection.extension.finish().await;
-            ensure!(finished.is_some(), "the whole cluster is stopping, and its logs may be unfinished");
-            bail!("the whole cluster is stopping");
-        }
+        let is_last = introspection.inspect_control_thread(ControlThread::are_all_others_stopping).await;
+        ensure!(is_last != Some(true), "the whole cluster is stopping");
     }
 }

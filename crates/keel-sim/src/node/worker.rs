@@ -142,6 +142,8 @@ impl World {
             true => self.spread(MILLISECOND, 4 * MILLISECOND),
             false => self.spread(MICROSECOND, 200 * MICROSECOND),
         };
+        // A slow worker waits for its CPU for the rest.
+        self.running(member).workers[number].sockets.cpu_time += std::time::Duration::from_nanos(takes);
         self.schedule(slow.unwrap_or(takes), Event::Input(member, Some(number), Input::Flush));
         Ok(())
     }

@@ -112,6 +112,7 @@ pub struct Sockets {
     worker: usize,
     pub workers: ShardWorkers,
     hold: std::time::Duration,
+    pub cpu_time: std::time::Duration,
     /// The most that one read takes.
     read_size: usize,
     /// The node's clock. It stands still during a step, unless a test makes each read of the wire take time.
@@ -146,6 +147,7 @@ impl Sockets {
             worker: settings.worker,
             workers: ShardWorkers::new(settings.shards),
             hold: settings.hold,
+            cpu_time: std::time::Duration::ZERO,
             first_sequence: settings.first_batch.0 - 1,
             read_size,
             now: Time::default(),
@@ -255,6 +257,10 @@ impl Io for Sockets {
 
     fn now(&self) -> Time {
         self.now
+    }
+
+    fn cpu_time(&self) -> std::time::Duration {
+        self.cpu_time
     }
 
     fn show_progress(&mut self, progress: Progress) {

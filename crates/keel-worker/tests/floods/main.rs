@@ -205,6 +205,10 @@ impl Io for Queue {
         self.meter.clock.get()
     }
 
+    fn cpu_time(&self) -> Duration {
+        self.now().since(Time::default())
+    }
+
     fn read_peers<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<Datagram<'a>> {
         let most = if let Way::Peer(_) = self.way { TRAINS_IN_READ } else { 0 };
         let (arrived, is_full) = self.take(most, inbox);

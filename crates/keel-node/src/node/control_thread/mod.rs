@@ -58,6 +58,8 @@ pub(super) enum Input {
     Policy(Arc<dyn Plan>),
     /// Messages about the policy, or the function's own, for a peer.
     Send(Member, Vec<Vec<u8>>),
+    /// The node has been told to stop.
+    Stopping,
     Inspect(Box<dyn FnOnce(&ControlThread) + Send>),
 }
 
@@ -259,6 +261,10 @@ impl ControlThread {
         others.cloned().partition(is_present)
     }
 
+    pub fn are_all_others_stopping(&self) -> bool {
+        self.control.are_all_others_stopping()
+    }
+
     pub fn format(&self) -> keel_state::Format {
         self.control.formats().newest
     }
@@ -328,6 +334,7 @@ impl ControlThread {
                 self.ends.heartbeats.send(to, WorkerNumber(0), Channel::Log, message, &[]);
                 self.ends.heartbeats.flush();
             }),
+            Input::Stopping => self.control.set_stopping(),
             Input::Inspect(look) => look(self),
         }
     }
