@@ -49,6 +49,7 @@ impl<F: BurstFunction> Engine<F> {
         if self.function.longest_idle_timeout().is_none() {
             return owner.note_service(now, true, true, None);
         }
+        owner.faults_mut().gives_credit = true;
         owner.set_time(now);
         let time = owner.log.clock.time(now);
         if parted_at.is_some_and(|at| owner.faults().has_missed(time, now.since(at))) {
@@ -77,6 +78,7 @@ impl<F: BurstFunction> Engine<F> {
         owner.log.clock.note_turn(now);
         let commits = commits.is_in_time(&owner.log, now, self.settings.hold);
         let longest = self.function.longest_idle_timeout();
+        owner.faults_mut().gives_credit |= longest.is_some();
         owner.note_service(now, self.surroundings.is_routed, commits, longest);
         while let Some(credit) = owner.faults_mut().credits.pop() {
             let credits = &mut self.surroundings.credits;

@@ -110,6 +110,8 @@ pub(crate) struct Faults {
     pub debts: Debts,
     /// The end and the length in milliseconds of what [may not have passed](crate::skips). It is only carried from owner to owner.
     pub skipped: Option<(ShardTime, u32)>,
+    /// Whether the function's records have idle timeouts, so that a deadline's last bit says whether it is credited.
+    pub gives_credit: bool,
     /// The faults that have become debts since they were last taken.
     pub credits: Vec<Credit>,
 }
