@@ -16,9 +16,12 @@ fn fixed_seeds_hold_and_reach_every_rare_situation() {
     expect_promises_to_hold(0, 1820, &["--require-coverage"]);
 }
 
+/// `scripts/run-test` derives the first from the commit, as it does the seed of the property tests.
 #[test]
 fn fresh_seeds_hold() {
-    expect_promises_to_hold(rand::random::<u32>().into(), 250, &[]);
+    let first = std::env::var("PROPTEST_RNG_SEED")
+        .map_or_else(|_| rand::random::<u32>().into(), |it| it.parse().unwrap());
+    expect_promises_to_hold(first, 250, &[]);
 }
 
 #[test]
