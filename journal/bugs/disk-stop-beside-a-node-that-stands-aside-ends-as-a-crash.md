@@ -1,13 +1,13 @@
 # With three copies, a stop beside a node that stands aside ends as a crash
 
-**Mended.**
+**Open.**
 
-**Found by** an independent test of the log's disks and collectors. On four nodes the stopping one waited for a minute.
+**Found by** an independent test of the log's disks and collectors. Of four nodes with three copies, one freezes for 0.7 s in every 1.8 and stands aside. Another that is told to stop waits for a minute, and exits as if it had crashed. No flow is lost.
 
-**Cause.** Copies move only to a node that is in the routes. A drained node returned to them for that, and one that stood aside did not.
+**Cause.** A planned move never leaves fewer complete copies than are wanted, and gives one only to a node that is in the routes and past its probation.
 
-**Fix.** Both ask `is_needed_for_a_stop`.
+**Tried.** The node that stands aside returned to the routes for the stop, as a drained one does. That passed in simulated time with a link that flapped gently. On real processes the stop still took 63 s: each freeze is an eviction, and the probation had grown to 16 s. It only brought an unwell node back into the routes, so it was undone.
 
-**Test.** `a_node_that_stands_aside_takes_the_third_copies_of_one_that_stops`, which failed before.
+**Left to try.** Let a node that stops be dropped from an entry that keeps two complete holders in two zones. That changes rule 8, so it needs a model check.
 
-**Cost.** The unwell node is in the routes while the other stops.
+**Test.** `disk-stop-beside-a-node-that-stands-aside-ends-as-a-crash`, which is expected to fail.

@@ -277,7 +277,7 @@ impl Control {
                 && !peer.view.unrouted
                 && (peer.view.fitness != Fitness::Failing || peer.member.node > self.me.node)
         };
-        let is_needed = !self.can_be_spared_by(now, stays) || self.is_needed_for_a_stop();
+        let is_needed = !self.can_be_spared_by(now, stays);
         // While it hears nobody it is of no use, and after that it takes a moment to hear everybody.
         let (patience, check) = (self.detector.turn() + self.timers().timeout(), &mut self.self_check);
         let is_in_touch = check.out_of_touch_for <= self.settings.min_timeout;

@@ -24,7 +24,7 @@ impl Control {
     pub(super) fn is_needed_for_a_stop(&self) -> bool {
         let peers =
             |duty| self.detector.in_contact().filter(move |it| self.members.duty(it.member.node) == duty);
-        self.members.duty(self.me.node) != Duty::Leave
+        self.members.duty(self.me.node) == Duty::Drain
             && !self.is_stopping
             && peers(Duty::Leave).any(|peer| !peer.view.partners.is_empty())
             && peers(Duty::Serve).count() < self.settings.copies

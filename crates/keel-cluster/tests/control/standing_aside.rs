@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_cluster::{Delivery, Duty, PathReport, Readiness, Unfit};
+use keel_cluster::{Delivery, PathReport, Readiness, Unfit};
 use keel_state::testing::member;
 
 use crate::cluster::Cluster;
@@ -33,12 +33,8 @@ struct Loaded {
 
 impl Loaded {
     fn new(nodes: usize) -> Self {
-        Self::with_copies(nodes, 2)
-    }
-
-    fn with_copies(nodes: usize, copies: usize) -> Self {
         let (loads, deliveries) = (vec![WELL; nodes], vec![Delivery::default(); nodes]);
-        let cluster = Cluster::new(nodes, copies, 6 * nodes).in_newest_format();
+        let cluster = Cluster::new(nodes, 2, 6 * nodes).in_newest_format();
         let mut loaded = Self {
             cluster,
             loads,
@@ -216,20 +212,6 @@ fn a_node_stays_although_all_its_peers_keep_stalling_together() {
         it.cluster.run(stall);
         assert!((0..940).all(|_| (it.run(1), it.reasons(0).is_empty()).1));
     }
-}
-
-#[test]
-fn a_node_that_stands_aside_takes_the_third_copies_of_one_that_stops() {
-    let mut it = Loaded::with_copies(4, 3);
-    assert!((0..8).any(|_| !it.flap(2)));
-    it.cluster.register(&it.cluster.registration(0).with_duty(Duty::Leave));
-    let has_left = |it: &Loaded| it.cluster.map.iter().flatten().all(|entry| !entry.lists(member(0)));
-    let flap_and_rest = |_| {
-        it.flap(2);
-        it.run(1000);
-        has_left(&it)
-    };
-    assert!((0..20).any(flap_and_rest));
 }
 
 #[test]
