@@ -1,6 +1,8 @@
 # A forgotten member blocks the founding of a new etcd
 
-**Open.** An independent test of [the stricter rule for founding](etcd-founded-twice-after-an-old-disk.md#the-first-rule-was-taken-out-again) found it, and that rule caused it.
+**Gone with its code.** [No etcd is founded without an operator](../0195-no-new-etcd-without-an-operator.md) any more, and the test was deleted with it.
+
+An independent test of [the stricter rule for founding](etcd-founded-twice-after-an-old-disk.md#the-first-rule-was-taken-out-again) found it, and that rule caused it.
 A member's server died, and `keel forget` or fencing forgot its node. A blackout came before the member was removed, and only that server stayed off. No flow worked after 56 s: the guard said that the server "has no node".
 
 **Cause.** The rule is for a server that never had a node, of which nobody has said that it is off. It left forgotten nodes out, and so took their servers for such.

@@ -1,5 +1,7 @@
 # again-etcd-late-server-with-a-later-log-blocks-both-etcds
 
+**Gone with its code.** [No etcd is founded without an operator](../0195-no-new-etcd-without-an-operator.md) any more, so what this calls open cannot happen.
+
 ## How it showed
 Found by an independent test of the fixes to etcd's recovery. The power failed again just as a log was left to a founder. All servers returned, the late one with one more entry. Neither etcd ever started, and the operator's signal did not help.
 

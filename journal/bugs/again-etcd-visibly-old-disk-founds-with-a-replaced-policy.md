@@ -1,5 +1,7 @@
 # again-etcd-visibly-old-disk-founds-with-a-replaced-policy
 
+**Gone with its code.** [No etcd is founded without an operator](../0195-no-new-etcd-without-an-operator.md) any more, so what this calls open cannot happen.
+
 ## How it showed
 An independent test of [the rule for founding](etcd-founded-twice-after-an-old-disk.md) found it. A policy was applied on two members. After a blackout one of them was late, and the other came back from an image. A new etcd was founded with the replaced policy.
 

@@ -1,5 +1,7 @@
 # cluster-partition-without-beacons
 
+**What is left was not mended.** It has no expected failure any more: `without_beacons_or_etcd_a_side_stays_in_the_routes_and_keeps_its_shards` pins today's behaviour.
+
 ## How it showed
 
 By reading, as what [the beacons](cluster-survivors-leave-the-routes.md) left open. Both sides of a partition stayed in the routes if no router carried beacons between them, or if the nodes had `[bgp]` and the inside routers no `keel steer`.

@@ -1,5 +1,7 @@
 # `keel apply` passed over `nat.port_rest_s` in silence
 
+**Mended**, with what this calls open: a shard's entry now keeps its longest rest (`a_lost_shard_keeps_the_old_rest_though_every_node_has_restarted`).
+
 **Found by** an independent record of clients' traffic under faults. One `keel apply` raised `nat.port_rest_s` from 1 to 120, and changed a quota. Two nodes then crashed. Their shards opened after 1 s, 41 to 49 ports went to other subscribers, and those got the old flows' answers.
 
 **A wrong guess.** The control thread is told the rest only as it starts, so it was told with each policy too. That changed nothing, and was taken out.

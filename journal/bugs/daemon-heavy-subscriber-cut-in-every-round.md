@@ -1,5 +1,7 @@
 # daemon-heavy-subscriber-cut-in-every-round
 
+**Mended.** The expected failure passes since [the new control of overload](../0260-overload-by-one-signal.md), under its name without the prefix.
+
 ## How it showed
 [daemon-heavy-subscriber-cut-after-surge](daemon-heavy-subscriber-cut-after-surge.md) left it. A worker whose empty round took 9 ms went on cutting its heavy subscriber after a surge, at under two thirds of the load that it could carry.
 

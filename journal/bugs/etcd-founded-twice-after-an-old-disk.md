@@ -1,5 +1,7 @@
 # etcd-founded-twice-after-an-old-disk
 
+**Gone with its code.** [No etcd is founded without an operator](../0195-no-new-etcd-without-an-operator.md) any more, which ends the last two counterexamples below. The first two are limits of [etcd's recovery](../../docs/operate/etcd-recovery.md).
+
 ## How it showed
 The model check of [the founding](site-late-server-leaves-two-confirmed-etcds.md) found it. A new etcd is founded and its servers lose power. One disk of the founding majority goes back, and helps to found a second. The first one's members return cut off from it, and both run.
 By reading, the old etcd could return in the same way with no first founding, once its members had moved to servers that are off.

@@ -1,5 +1,7 @@
 # kill-leaves-strangers-in-on-an-old-owner
 
+**Gone with its code.** No node of 0.2.0 can join any more, so the rest cannot happen, and its expected failure was deleted.
+
 ## How it showed
 
 An independent test of the fixes ran the new `keel flows kill` against an owner of 0.2.0, after `nat.filtering` had become address-and-port-dependent. It made one pass and succeeded, and a new stranger was still let in to a busy port.

@@ -1,5 +1,7 @@
 # known-hung-collector-loses-flow-events
 
+**Mended**, with what this leaves open: the events of flows are now [on two disks](../0185-flows-on-two-disks.md), and a dead collector refuses no flow.
+
 ## How it showed
 
 An independent test of the logs found it. A collector hung for 14 s and was killed. 100 of 100 flows were in no log. The manual admitted it.

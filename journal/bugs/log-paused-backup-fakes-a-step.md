@@ -1,5 +1,7 @@
 # log-paused-backup-fakes-a-step
 
+**Mended.** The expected failure that this names now passes, as `a_backup_whose_whole_machine_was_paused_takes_over_with_its_owners_clock`.
+
 ## How it showed
 An independent check ran `audit/run thirds --episodes thirds,storm,chaos,fault_without_etcd --seconds 90 --set node.workers=2 --seed 1098372119` on `994f845`. Two of 52 answers of `keel who` were gaps of the kind `calendar`, though no calendar
 had moved, and the first still was after a minute. A backup had been paused for 1.25 s while its owner was killed. The twelve shards of that owner each logged a step; it was 1.25 s in the two that were read.

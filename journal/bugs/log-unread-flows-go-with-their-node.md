@@ -1,5 +1,7 @@
 # log-unread-flows-go-with-their-node
 
+**Mended**, with what this leaves open: the events of flows are now [on two disks](../0185-flows-on-two-disks.md).
+
 ## How it showed
 
 [An earlier fix](known-hung-collector-loses-flow-events.md) left it open. A collector hangs, its kernel goes on acknowledging, a node is restarted, and the collector is then killed. That node's flows of that time were in no log.

@@ -1,5 +1,7 @@
 # nat-former-connection-displaced-by-its-deadline
 
+**What is left was not mended.** It has no expected failure any more: `late_fins_of_three_earlier_connections_between_two_late_syns_displace_a_quiet_one` pins today's behaviour.
+
 ## How it showed
 An independent check ran `audit/reuse.py --cookies --clients 100 --seed 4711`, and Keel hung 1 of 2,084 connections. Its segments were replayed through the middlebox, with the same verdicts.
 Three places held connections that both ends had forgotten, 3 to 31 s before. The server reset a segment of the live one that had overtaken the third, and that RST was lost. A late RST gave the flow's record to a connection that had closed,

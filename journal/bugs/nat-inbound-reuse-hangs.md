@@ -1,5 +1,7 @@
 # nat-inbound-reuse-hangs
 
+**Mended.** What this calls open was taken up in [nat-late-handshake-replaces-connection](nat-late-handshake-replaces-connection.md).
+
 ## How it showed
 A connection from outside, on ports whose old connection both ends had forgotten, opened. Then all its segments were dropped.
 

@@ -1,5 +1,7 @@
 # nat-late-handshake-replaces-connection
 
+**Mended.** Its expected failure went with [nat-late-connection-keeps-server-out](nat-late-connection-keeps-server-out.md), and today's rule is in [0059](../0059-shutting-a-replaced-connection.md).
+
 ## How it showed
 Late copies of an earlier SYN and its answer took the record of the live connection on the same ports, whose segments were then dropped for good. So did a late SYN-ACK and a late third segment during a
 Fast Open handshake. Both were left open by [nat-inbound-reuse-hangs](nat-inbound-reuse-hangs.md).

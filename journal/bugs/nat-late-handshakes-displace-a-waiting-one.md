@@ -1,5 +1,7 @@
 # nat-late-handshakes-displace-a-waiting-one
 
+**What is left was not mended.** It has no expected failure any more: `three_late_handshakes_with_later_numbers_displace_one_that_waits_for_its_third_segment` pins today's behaviour.
+
 ## How it showed
 It was [left open](nat-third-connection-displaces-live-one.md#what-no-rule-can-mend) when a flow got four places. Two connections have opened on the same ports, and a third waits for its third segment. Three late SYNs and their answers then take its place.
 

@@ -1,5 +1,7 @@
 # nat-late-packets-taken-for-a-sweep
 
+**Gone with its code.** [A plain rule for sweeps](../0060-a-plain-rule-for-sweeps.md) has replaced the rule that this describes, and its expected failures. [SECURITY.md](../../SECURITY.md) says what a forger can still do.
+
 ## How it showed
 The fix of [nat-sweep-widens-by-fifteen-ports](nat-sweep-widens-by-fifteen-ports.md) ended an honest far end's streams. Slow streams filled most of an address of 1,024 ports. Two ended in every 151 s, the far end sent one late packet to each, and new ones began.
 In 1,500 such rounds it lost 38 streams with 900 ports in use, 809 with 980, and 97 with blocks of 8 ports. Without that fix it lost none.

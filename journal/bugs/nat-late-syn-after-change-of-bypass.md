@@ -1,5 +1,7 @@
 # nat-late-syn-after-change-of-bypass
 
+**Mended**, with what this leaves: a flow that may live keeps its translation (`no_number_of_syns_ends_a_connection_after_a_change_of_bypass_or_lets_a_stranger_in`).
+
 ## How it showed
 An independent check read it in the code, and then showed it. Late copies of a whole connection have put a live one in a former record. `nat.bypass` changes for its ends, and one more late SYN comes. That SYN is dropped, and the live connection with it.
 

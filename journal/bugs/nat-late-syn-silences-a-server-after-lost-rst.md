@@ -1,5 +1,7 @@
 # nat-late-syn-silences-a-server-after-lost-rst
 
+**What is left was not mended.** It has no expected failure any more: `a_server_whose_rst_was_lost_must_wait_for_the_subscriber_after_a_whole_late_handshake` pins today's behaviour.
+
 ## How it showed
 An independent check ran `audit/reuse.py --cookies --clients 150 --seed 4711`, and Keel hung 1 of 3,965 connections. The server reset a segment that had overtaken the third, and that RST was lost. It then took the request, acknowledged it,
 and paused for two seconds. One late SYN came meanwhile. The answer was dropped from then on, and the subscriber had nothing to send again.

@@ -1,5 +1,7 @@
 # nat-latest-connection-expires-early
 
+**Mended.** The expected failure that this names has become `a_connection_that_late_copies_have_replaced_outlasts_them_though_its_subscriber_stays_silent`, which passes.
+
 ## How it showed
 An independent check of [nat-outside-prolongs-former-connection](nat-outside-prolongs-former-connection.md) found it. A subscriber uses its ports again, and the new connection is idle for two hours.
 The server then sends, the subscriber is out of reach for four minutes, and the connection expires. It needs no late copy.

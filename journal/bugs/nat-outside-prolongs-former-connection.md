@@ -1,5 +1,7 @@
 # nat-outside-prolongs-former-connection
 
+**Mended**, with what this leaves: a completed handshake now [shuts the earlier connections](../0059-shutting-a-replaced-connection.md) to the outside.
+
 ## How it showed
 An independent check of [nat-late-connection-keeps-server-out](nat-late-connection-keeps-server-out.md) noted it. A subscriber uses its ports again within two minutes of a connection that had not ended, and then ends the new one.
 Whoever has the old numbers could then keep their window, the flow and its port for ever, with one segment every two hours.

@@ -1,5 +1,7 @@
 # nat-scan-from-many-addresses
 
+**What is left was not mended.** It has no expected failure any more: `a_scan_from_many_addresses_keeps_out_strangers_until_its_flows_end_and_harms_no_other_flow` pins today's behaviour.
+
 ## How it showed
 With open filtering, a scan from 1,000 addresses used up the table's share for flows from outside. Then not even the server that a subscriber was talking to could reach it from another port.
 

@@ -1,5 +1,7 @@
 # nat-slow-sweep-of-a-busy-address
 
+**Gone with its code.** [A plain rule for sweeps](../0060-a-plain-rule-for-sweeps.md) has replaced the rule that this describes, and its expected failures. [SECURITY.md](../../SECURITY.md) says what a forger can still do.
+
 The [independent check](#independent-check) corrects what is said here of the run at 41%, which it mended.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # nat-stream-ended-with-no-sweep
 
+**Gone with its code.** [A plain rule for sweeps](../0060-a-plain-rule-for-sweeps.md) has replaced the rule that this describes, and its expected failures. [SECURITY.md](../../SECURITY.md) says what a forger can still do.
+
 ## How it showed
 
 In the [check of the promises](../audit-earlier.md#the-check-after-the-fixes), the scenario `tight` has a pool that is nearly used up, and no attack. Live UDP and ICMP flows vanished with no fault, and their ports went to

@@ -1,5 +1,7 @@
 # nat-streams-taken-for-sweeps
 
+**Gone with its code.** [A plain rule for sweeps](../0060-a-plain-rule-for-sweeps.md) has replaced the rule that this describes, and its expected failures. [SECURITY.md](../../SECURITY.md) says what a forger can still do.
+
 ## How it showed
 
 The defence of [nat-blind-sweep-fills-pool](nat-blind-sweep-fills-pool.md), though patched twice, still ended slow streams that only the far end sends on, with no attack: those that filled a subscriber's quota or a

@@ -1,5 +1,7 @@
 # nat-third-connection-displaces-live-one
 
+**What is left was not mended.** It has no expected failure any more: `five_whole_handshakes_displace_a_quiet_connection_and_no_later_one` pins today's behaviour.
+
 ## How it showed
 With the fix for [nat-late-handshake-replaces-connection](nat-late-handshake-replaces-connection.md), a few Linux connections still hung amid late copies. An independent check ran that workload again with every segment recorded
 on both sides, and 2 of 18,633 hung. Both went the same way: a late SYN-ACK of one earlier connection passed, then a late SYN and SYN-ACK of another, and from then on the live connection's segments were dropped.

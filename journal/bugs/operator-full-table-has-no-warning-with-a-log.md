@@ -1,5 +1,7 @@
 # operator-full-table-has-no-warning-with-a-log
 
+**Mended.** No node of 0.2.0 can join any more, so what was left open for format 14 cannot happen.
+
 ## How it showed
 
 An independent test of the operator's tools found three things, each only with a log.

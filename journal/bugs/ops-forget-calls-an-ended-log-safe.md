@@ -1,5 +1,7 @@
 # ops-forget-calls-an-ended-log-safe
 
+**Mended in part.** `keel forget --folder` now compares every line (`an_ended_log_that_an_earlier_release_wrote_is_salvaged_into_two_zones`). Without it, the command says to keep the disk, and can succeed though some events are only there.
+
 ## How it showed
 
 [An earlier fix](ops-forget-calls-a-lost-first-hour-safe.md) left it open. A blackout ends a log, one of its two disks comes back empty, and the node with the other is forgotten. `keel forget` succeeded if the other nodes had restarted since, or if the next log's files had the same names.

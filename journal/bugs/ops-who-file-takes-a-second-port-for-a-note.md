@@ -1,5 +1,7 @@
 # ops-who-file-takes-a-second-port-for-a-note
 
+**Mended**, with what this leaves open: the operator now names each note (`a_title_in_another_language_is_no_note`).
+
 ## How it showed
 
 A test of [an earlier fix](ops-who-file-takes-a-realm-for-a-note.md) gave `keel who --file` a column `NAT port` beside `Port`, and `sport` beside an address that had a port. It searched the other port, and so named another subscriber. `Event time` beside `Time` was a note too.

@@ -1,5 +1,7 @@
 # Idle hairpins never expire while a kept copy's node is dead
 
+**Mended.** No node of 0.2.0 can join any more, so what was left open for format 14 cannot happen.
+
 Found by an independent check of recorded traffic. One node stayed dead, and a shard's other holders restarted in turn. With every shard forwarding, strangers got in by 60 of 60 ports whose hairpins had been idle for ten timeouts.
 
 - **Cause.** [An earlier fix](record-shard-awaiting-a-kept-copy-ends-hairpins.md) took a shard for stopped if a past epoch had no holder left to ask. But an entry keeps its past for as long as it awaits a kept copy, and does not say whether its owner has recovered.

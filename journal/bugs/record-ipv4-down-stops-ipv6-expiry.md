@@ -1,5 +1,7 @@
 # Nothing expires while the routers seem lost, though packets pass
 
+**Mended.** Both expected failures that this names went with [the rule for a lost router](../0180-what-counts-as-a-lost-router.md).
+
 Found by an independent check of recorded traffic. BIRD was killed on one side's only router, whose kernel kept its routes. A subscriber with at most 20 live flows and a quota of 64 got 64 flows and then none, and flows that had been idle for six timeouts let their servers in.
 So did IPv6 while only IPv4 was down, and hairpins while the outside router was.
 

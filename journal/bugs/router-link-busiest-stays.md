@@ -1,5 +1,7 @@
 # router-link-busiest-stays
 
+**What is left was not mended.** It has no expected failure any more: `a_faulty_link_that_has_just_become_the_busiest_is_warned_of_and_stays_in_use` pins today's behaviour.
+
 The fix of [router-link-policed-flood](router-link-policed-flood.md) caused it. It is bounded now, and not gone.
 
 ## How it showed

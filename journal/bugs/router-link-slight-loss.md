@@ -1,5 +1,7 @@
 # router-link-slight-loss
 
+**What is left was not mended.** It has no expected failure any more: `a_link_that_loses_one_in_five_hundred_stays_in_use` pins today's behaviour.
+
 ## How it showed
 
 On a test's clock a link to a router that lost 2% stayed in use for good. So did one that was full because it ran too slowly.

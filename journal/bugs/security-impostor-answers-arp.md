@@ -1,5 +1,7 @@
 # security-impostor-answers-arp
 
+**What is left was not mended.** It has no expected failure any more: `the_first_host_to_bring_bfd_up_keeps_the_session` pins today's behaviour.
+
 ## How it showed
 
 On a test's clock, a host that kept sending ARP in a router's name from a node's start kept the session with the real router down for good.

@@ -1,5 +1,7 @@
 # state-filling-backup-keeps-unrouted-owner
 
+**What is left was not mended.** It has no expected failure any more: `when_a_flows_way_out_changes_each_packet_leaves_once_with_the_state_of_its_turn` pins today's behaviour.
+
 **Fixed.**
 
 ## How it showed

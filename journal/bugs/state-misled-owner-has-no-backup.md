@@ -1,5 +1,7 @@
 # state-misled-owner-has-no-backup
 
+**What is left was not mended.** It has no expected failure any more: `no_backup_takes_a_table_whose_records_contradict_each_other` pins today's behaviour.
+
 ## How it showed
 [state-contradicting-record-stops-backups](state-contradicting-record-stops-backups.md) left it. An owner whose damaged derived state hid a contradiction from it sent that record, and each backup gave up its table again and again.
 
