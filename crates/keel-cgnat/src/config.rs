@@ -14,6 +14,7 @@ use keel_node::function::{self, Plan as _};
 use keel_packet::ipv6::LEAST_MTU;
 use keel_seal::KeyRing;
 
+use crate::plan::NO_SESSIONS;
 pub use crate::plan::bgp::Bgp;
 pub use crate::plan::floods::{Blackhole, Floods};
 use crate::plan::layout_table::read_into;
@@ -49,7 +50,7 @@ pub struct NatSections {
 impl Sections for NatSections {
     fn plan(
         self,
-        &Site { cluster, wire, hand_off_mtu, folder, .. }: &Site<'_>,
+        &Site { cluster, wire, hand_off_mtu, folder, was_shown, .. }: &Site<'_>,
     ) -> Result<Arc<dyn function::Plan>> {
         let Self {
             mut subscribers,
@@ -91,11 +92,7 @@ impl Sections for NatSections {
             radius.is_none() || log.directory.is_some(),
             "`[radius]` keeps its messages in the log, and there is no `log.directory`; set that on every node"
         );
-        ensure!(
-            radius.is_none() || subscribers.max_sessions.is_some(),
-            "`[radius]` needs room for its sessions; set `subscribers.max_sessions` on every node, to the number of addresses and \
-             prefixes in the BNGs' pools"
-        );
+        ensure!(radius.is_none() || subscribers.max_sessions.is_some() || was_shown, NO_SESSIONS);
         for (index, realm) in radius.iter().flat_map(|it| &it.clients).map(|it| it.realm).enumerate() {
             ensure!(
                 realm.is_none_or(|id| wire.inside.realms && wire.realm_numbers().contains(id)),
@@ -290,7 +287,11 @@ mod tests {
     #[test]
     fn a_mistake_is_shown_in_its_line_whoever_reads_the_section() {
         for (right, wrong, words) in [
-            ("\n[nat]", "\n[nta]", "unknown field `nta`, expected one of `based_on_version`, `node`"),
+            (
+                "\n[nat]",
+                "\n[nta]",
+                "unknown field `nta`, expected one of `based_on_version`, `based_on_digest`, `node`",
+            ),
             ("\n[wire]", "\n[wier]", "`timeouts`, `nat`"),
             ("\n# port_block = 64", "\nport_block = true", "invalid type"),
             ("\n# workers = 1", "\nworkers = true", "invalid type"),

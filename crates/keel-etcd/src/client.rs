@@ -13,7 +13,7 @@ use crate::{Contents, Error, Listed, Membership, Tls};
 
 /// A request that is sent as the leader dies is refused or never answered. By this time there is another.
 const ELECTION: Duration = Duration::from_millis(1500);
-const BETWEEN_TRIES: Duration = Duration::from_millis(50);
+pub(crate) const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 /// A whole map of thousands of shards comes in one answer.
 const LARGEST_ANSWER: usize = 256 << 20;
 

@@ -1,4 +1,4 @@
-//! A long policy is stored compressed with zlib. Any other stays text, which `etcdctl` shows.
+//! A long policy is stored compressed with zlib. A short one stays text, which `etcdctl` shows.
 
 use miniz_oxide::deflate::{CompressionLevel, compress_to_vec_zlib};
 use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
@@ -9,10 +9,13 @@ pub const MOST_POLICY_BYTES: usize = 700_000;
 /// The same before it is compressed. Nodes and commands send it to each other like that.
 pub const MOST_POLICY_TEXT: usize = 8_000_000;
 
+/// Each member keeps its last few thousand writes in memory, and every change writes two policies.
+const LONGEST_PLAIN: usize = 16_000;
+
 /// A policy's text as etcd is to hold it.
 pub fn stored_policy(text: &[u8]) -> Vec<u8> {
     match text.len() {
-        ..=MOST_POLICY_BYTES => text.into(),
+        ..=LONGEST_PLAIN => text.into(),
         _ => compress_to_vec_zlib(text, CompressionLevel::DefaultLevel as u8),
     }
 }

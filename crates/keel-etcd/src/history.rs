@@ -3,7 +3,7 @@
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
 
 use crate::client::Contact;
-use crate::compression::{policy_text, stored_policy};
+use crate::compression::policy_text;
 use crate::{Error, Etcd};
 
 /// How many are kept. At their longest they take 35 MB.
@@ -12,14 +12,9 @@ const KEPT: usize = 50;
 const MOST_DELETED: usize = 100;
 
 impl Etcd {
-    /// Keeps the policy in force, before it is replaced. It forgets the oldest but for `spared` and the one that is
-    /// [begun](Self::begun), and any that claim to be later: those are of an earlier cluster of the same name. It does nothing if `text` has been replaced meanwhile.
-    pub async fn archive_policy(&self, version: u64, text: &[u8], spared: Option<u64>) -> Result<(), Error> {
-        let in_force = self.get(self.layout.policy(), GetOptions::new()).await?;
-        let Some(stored) = in_force.first().filter(|pair| policy_text(pair.value()) == text) else {
-            return Ok(());
-        };
-        let is_in_force = Compare::value(stored.key(), CompareOp::Equal, stored.value());
+    /// What makes room for `version`. It forgets the oldest but for `spared` and the one that is [begun](Self::begun), and any that claim
+    /// to be later: those are of an earlier cluster of the same name.
+    pub(crate) async fn deletions_for(&self, version: u64, spared: Option<u64>) -> Result<Vec<TxnOp>, Error> {
         let (earlier, later): (Vec<_>, Vec<_>) = self
             .archived_versions()
             .await?
@@ -28,14 +23,8 @@ impl Etcd {
             .partition(|&it| it < version);
         let spared = [spared, self.begun().await?];
         let oldest = earlier.into_iter().rev().skip(KEPT - 1).filter(|&it| !spared.contains(&Some(it)));
-        let deletions = later
-            .into_iter()
-            .chain(oldest)
-            .take(MOST_DELETED)
-            .map(|it| TxnOp::delete(self.layout.archived(it), None));
-        let put = TxnOp::put(self.layout.archived(version), stored_policy(text), None);
-        let archiving = Txn::new().when([is_in_force]).and_then(Vec::from_iter(deletions.chain([put])));
-        self.transact(&[], vec![TxnOp::txn(archiving)]).await.map(drop)
+        let forgotten = later.into_iter().chain(oldest).take(MOST_DELETED);
+        Ok(forgotten.map(|it| TxnOp::delete(self.layout.archived(it), None)).collect())
     }
 
     /// The versions that are kept, oldest first.

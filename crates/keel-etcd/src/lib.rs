@@ -26,6 +26,7 @@ mod membership;
 mod migration;
 mod proposals;
 mod relay;
+mod succession;
 mod tls;
 mod writes;
 
@@ -42,4 +43,5 @@ pub use marks::LAYOUT;
 pub use membership::{Listed, Membership};
 pub use migration::{Advance, Migration, OLDEST_FORMAT, can_migrate};
 pub use relay::{End, Relay};
+pub use succession::{Succeeded, Succession};
 pub use tls::Tls;

@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use crate::AddressRange;
 
 /// The same addresses get the same numbers, however they were written.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(crate) struct Addresses {
     /// Ranges that do not touch, in order, each with the number of its first address.
     runs: Vec<(AddressRange, u64)>,
@@ -41,6 +41,11 @@ impl Addresses {
             addresses.len += run.len();
         }
         addresses
+    }
+
+    /// The same for a list.
+    pub fn of(ranges: &[AddressRange]) -> Self {
+        Self::union(ranges.iter().copied())
     }
 
     /// Those that are not among `others`.

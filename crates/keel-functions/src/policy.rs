@@ -4,7 +4,7 @@
 //! So that pool stays, and the policy lists what has been added to it and what is no longer used.
 
 use ipnet::{IpNet, Ipv4Net};
-use keel_state::ShardId;
+use keel_state::{Format, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
@@ -18,6 +18,8 @@ use crate::{
 
 /// No card hashes a VLAN, so an address has one lane in all of these. Many more with the same few addresses would crowd a few shards.
 const MOST_REALMS_IN_LANES: usize = 32;
+
+const FIRST_WITH_ROUTES: Format = Format::of_runtime(17);
 
 /// One version of those settings, for the whole cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +43,9 @@ pub struct Policy {
     pub(crate) ipv6: Option<Ipv6Settings>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) pcp: Option<PcpSettings>,
+    /// Prefixes that it no longer lists in that form, and that open flows may need a route for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) former_routes: Vec<IpNet>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +114,12 @@ pub(crate) struct Nat {
     /// It never changes, and a cluster from before format 16 lacks it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lanes: bool,
+    /// Present if that differs from whether the cluster has IPv6. See [`Placement::dealt_for_ipv6`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dealt_for_ipv6: Option<bool>,
+    /// `nat.pool` as it was written, unless that was in the fewest ranges and in order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool: Option<Vec<AddressRange>>,
     pub founding_pool: Vec<AddressRange>,
     /// Of every pool. Nothing is ever taken out of this, since flows and the log of blocks may still name it.
     pub added: Vec<(AddressRange, ShardId)>,
@@ -117,8 +128,36 @@ pub(crate) struct Nat {
     /// Those of the retired ones that were last in one of `pools`, until they are released. Their subscribers may stay on them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired_from: Vec<PoolSettings>,
-    /// Those of the retired ones that no subscriber is left on. They count as anybody else's on the Internet.
+    /// Those of the retired ones that are in no pool, and that no subscriber is left on. They count as anybody else's on the Internet.
     pub released: Vec<AddressRange>,
+}
+
+impl Nat {
+    /// The addresses that have a shard.
+    pub fn known(&self) -> Addresses {
+        Addresses::union(self.added.iter().map(|&(range, _)| range).chain(self.founding_pool.iter().copied()))
+    }
+
+    /// Those of `nat.pools`.
+    pub fn in_named_pools(&self) -> Addresses {
+        Addresses::union(self.pools.iter().flat_map(|pool| pool.addresses.iter().copied()))
+    }
+
+    /// `nat.pool`. It has the addresses of no other pool, however they came.
+    pub fn listed_pool(&self) -> Vec<AddressRange> {
+        self.pool.clone().unwrap_or_else(|| {
+            let given_out = self.known().without(&Addresses::of(&self.retired));
+            let listed = Addresses::of(&[given_out.to_vec(), self.exclude.clone()].concat());
+            listed.without(&self.in_named_pools()).to_vec()
+        })
+    }
+
+    /// The addresses that have left the pools, and that subscribers may be left on. An excluded one is still in its pool.
+    pub fn draining(&self) -> Addresses {
+        let [retired, released, excluded] =
+            [&self.retired, &self.released, &self.exclude].map(|it| Addresses::of(it));
+        retired.without(&released).without(&excluded)
+    }
 }
 
 impl Policy {
@@ -151,7 +190,7 @@ impl Policy {
     pub fn of(
         Settings { subscribers, flows, timeouts, nat, firewall, ipv6, log, pcp, .. }: &Settings,
     ) -> Self {
-        let [pool, excluded] = [&nat.pool, &nat.exclude].map(|it| Addresses::union(it.iter().copied()));
+        let [pool, excluded] = [&nat.pool, &nat.exclude].map(|it| Addresses::of(it));
         let founding_pool =
             if nat.exclude.is_empty() { nat.pool.clone() } else { pool.without(&excluded).to_vec() };
         let mut policy = Self {
@@ -190,6 +229,8 @@ impl Policy {
                     .placement
                     .as_ref()
                     .map_or(pool.len() <= Placement::MOST_ADDRESSES_IN_LANES, |it| it.lanes),
+                dealt_for_ipv6: None,
+                pool: Some(nat.pool.clone()).filter(|written| nat.enabled && *written != pool.to_vec()),
                 founding_pool,
                 added: Vec::new(),
                 retired: Vec::new(),
@@ -200,7 +241,10 @@ impl Policy {
             log: Log { enabled: log.is_enabled(), backlog: log.is_enabled().then_some(log.backlog) },
             ipv6: ipv6.clone(),
             pcp: *pcp,
+            former_routes: Vec::new(),
         };
+        policy = policy
+            .dealt_for_ipv6(nat.placement.as_ref().filter(|_| nat.enabled).and_then(|it| it.dealt_for_ipv6));
         match nat.placement.as_ref().and_then(|it| it.realms_in_lanes.as_ref()) {
             Some(listed) => policy.give_lanes(listed, |_| false),
             None => policy.give_lanes(&[], |_| true),
@@ -219,7 +263,9 @@ impl Policy {
     /// The same for a cluster that was founded with `pool`, and has no other addresses yet.
     pub fn founded_with(mut self, pool: Vec<AddressRange>) -> Self {
         let (pools, exclude, added, retired, released) = Default::default();
-        self.nat = Nat { founding_pool: pool, pools, exclude, added, retired, released, ..self.nat };
+        self.nat =
+            Nat { pool: None, founding_pool: pool, pools, exclude, added, retired, released, ..self.nat };
+        self.former_routes.clear();
         self.subscribers.classes.clear();
         self.nat.forwards.clear();
         self.nat.one_to_one.clear();
@@ -230,7 +276,26 @@ impl Policy {
     pub fn with_lanes(mut self, lanes: bool) -> Self {
         self.nat.lanes = lanes;
         self.subscribers.realms_in_lanes.retain(|_| lanes);
+        self.nat.dealt_for_ipv6.take_if(|_| !lanes);
         self
+    }
+
+    /// The same for a cluster that was founded with this [`Placement::dealt_for_ipv6`].
+    pub fn dealt_for_ipv6(mut self, value: Option<bool>) -> Self {
+        self.nat.dealt_for_ipv6 = value.filter(|&it| self.nat.lanes && it != self.ipv6.is_some());
+        self
+    }
+
+    /// The same without what a cluster that uses `format` cannot store, and can do without.
+    pub fn in_format(mut self, format: Format) -> Self {
+        if !format.includes(FIRST_WITH_ROUTES) {
+            (self.nat.pool, self.former_routes) = (None, Vec::new());
+        }
+        self
+    }
+
+    pub(crate) fn is_dealt_for_ipv6(&self) -> bool {
+        self.nat.dealt_for_ipv6.unwrap_or(self.ipv6.is_some())
     }
 
     /// Whether each address that `earlier` had added is still its shard's.
@@ -252,6 +317,7 @@ impl Policy {
             log,
             ipv6,
             pcp,
+            former_routes: _,
         } = self.clone();
         let Subscribers {
             prefixes,

@@ -10,7 +10,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock};
 use anyhow::{Result, bail};
 use comfy_table::{CellAlignment, Table, presets};
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::caller::Transcript;
 
@@ -44,11 +44,6 @@ pub(crate) fn end_transcript(error: Option<String>) {
 /// Adds a key to that document, so that no script has to find the value in a sentence.
 pub fn fact(key: &str, value: impl Serialize) {
     with_transcript(|kept| kept.facts.insert(key.to_owned(), json!(value)));
-}
-
-/// What was last given to [`fact`] for that key.
-pub(crate) fn known_fact(key: &str) -> Option<Value> {
-    with_transcript(|kept| kept.facts.get(key).cloned())?
 }
 
 /// Whether a person sees what the command says, and could answer a question.

@@ -11,6 +11,8 @@ pub(crate) mod radius;
 mod records;
 pub(crate) mod requirements;
 #[cfg(test)]
+mod shown_tests;
+#[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
@@ -20,12 +22,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use keel_functions::{CollectorProtocol, Occupancy, Placement};
+use anyhow::{Result, anyhow, bail, ensure};
+use keel_functions::{CollectorProtocol, Occupancy, Placement, Settings};
 use keel_node::config::policy;
 use keel_node::function::{self, Policy};
 use keel_packet::rss::{Abilities, Lanes};
-use keel_state::{DerivedSize, ShardId, Side};
+use keel_state::{DerivedSize, Format, ShardId, Side};
 use toml::{Table, Value};
 
 pub use self::filter::Filter;
@@ -40,10 +42,15 @@ const OVER_UDP: &str = "is over UDP, so no node can tell if the collector misses
     use TCP, or watch its sequence numbers and run `keel resend`";
 const NO_ACCOUNTS: &str = "NetFlow 9 has no field for an account, so the collector is sent nothing of `[radius]`; \
     use IPFIX or syslog, or ask `keel who`";
+pub(crate) const NO_SESSIONS: &str = "`[radius]` needs room for its sessions, and answers no message without; set \
+    `subscribers.max_sessions` to the number of addresses and prefixes in the BNGs' pools";
 /// What may follow the value of `nat.enabled` in the cluster's spec.
 pub(crate) const WITH_REALMS: &str = " (with `wire.inside.realms`)";
 /// The longest policy, with the addresses that have been added and retired. What etcd takes beyond that is for the released ones.
 const MOST_BYTES_GROWN: usize = 740_000;
+
+/// What a policy of format 16 cannot have, and a file that its release is to read.
+const NEW_IN_FORMAT_17: &[&str] = &["nat.dealt_for_ipv6", Placement::DEALT_FOR_IPV6];
 
 impl function::Plan for NodePlan {
     fn policy(&self) -> &Policy {
@@ -51,10 +58,8 @@ impl function::Plan for NodePlan {
     }
 
     fn with_policy(&self, policy: &Policy) -> Result<Arc<dyn function::Plan>> {
-        let mut next = Self::new(self.plan.with_policy(&policy.read()?)?, self.log.clone(), self.bgp.clone());
+        let mut next = self.around(self.plan.with_policy(&policy.read()?)?);
         (next.policy.cluster, next.policy.origin) = (policy.cluster, policy.origin.clone());
-        (next.takes_realms, next.wire_lacks) = (self.takes_realms, self.wire_lacks.clone());
-        (next.floods, next.radius) = (self.floods.clone(), self.radius.clone());
         next.go_on_avoiding(self);
         Ok(Arc::new(next))
     }
@@ -106,6 +111,21 @@ impl function::Plan for NodePlan {
         Ok(sections)
     }
 
+    fn with_sections(&self, sections: Table) -> Result<Arc<dyn function::Plan>> {
+        let settings = Settings { path: self.plan.settings().path, ..sections.try_into()? };
+        let mut next = self.around(keel_functions::Plan::new(settings, self.plan.shards())?);
+        next.policy.cluster = self.policy.cluster;
+        Ok(Arc::new(next))
+    }
+
+    fn has_placement_of(&self, other: &dyn function::Plan) -> bool {
+        self.plan.has_placement_of(within(other))
+    }
+
+    fn new_settings(&self) -> Vec<(String, Format)> {
+        NEW_IN_FORMAT_17.iter().map(|&it| (it.to_owned(), Format::of_runtime(17))).collect()
+    }
+
     fn policy_with_rest(&self, rest: Duration) -> Policy {
         Policy { settings: Policy::of(&self.plan.policy_with_rest(rest)).settings, ..self.policy.clone() }
     }
@@ -115,10 +135,10 @@ impl function::Plan for NodePlan {
     }
 
     /// No step may be too long to be replaced. No added address is ever forgotten, so that could be for good.
-    fn steps_to(&self, wanted: &dyn function::Plan) -> Result<Vec<Policy>> {
+    fn steps_to(&self, wanted: &dyn function::Plan, format: Format) -> Result<Vec<Policy>> {
         let mut steps = keel_functions::Policy::steps(&self.plan, within(wanted))?;
         steps.iter_mut().for_each(|step| step.note_first_sessions(self.plan.policy(), calendar_ms()));
-        let mut steps = Vec::from_iter(steps.iter().map(Policy::of));
+        let mut steps = Vec::from_iter(steps.into_iter().map(|step| Policy::of(&step.in_format(format))));
         steps.iter_mut().for_each(|step| step.cluster = self.policy.cluster);
         steps.last_mut().expect("there is always one").cluster = wanted.policy().cluster;
         // What compression saves on the addresses is not counted on.
@@ -173,22 +193,35 @@ impl function::Plan for NodePlan {
     }
 
     fn founding_settings(&self) -> &[(&str, &str)] {
-        &[(POOL, "change the pool with `keel apply`"), (Placement::LANES, "leave it out")]
+        &[
+            (POOL, "change the pool with `keel apply`"),
+            (Placement::LANES, "leave it out"),
+            (Placement::DEALT_FOR_IPV6, "leave it out"),
+        ]
     }
 
-    fn policy_to_found(&self, fixed_settings: Option<&BTreeMap<String, String>>) -> Policy {
+    fn policy_to_found(&self, fixed_settings: Option<&BTreeMap<String, String>>, format: Format) -> Policy {
         let lanes = fixed_settings.map_or(self.plan.has_lanes(), |it| it.contains_key(Placement::LANES));
-        Policy {
-            settings: Policy::of(&self.plan.policy().clone().with_lanes(lanes)).settings,
-            ..self.policy.clone()
+        let mut policy = self.plan.policy().clone().with_lanes(lanes).in_format(format);
+        if let Some(fixed_settings) = fixed_settings {
+            policy = policy.dealt_for_ipv6(dealt_for_ipv6(fixed_settings));
         }
+        Policy { settings: Policy::of(&policy).settings, ..self.policy.clone() }
     }
 
     fn founded_with(&self, fixed_settings: &BTreeMap<String, String>) -> Result<Policy> {
         let ranges = fixed_settings.get(POOL).into_iter().flat_map(|pool| pool.split(", ")).map(str::parse);
         let pool = ranges.collect::<Result<_, _>>().map_err(anyhow::Error::msg)?;
         let lanes = fixed_settings.contains_key(Placement::LANES);
-        Ok(Policy::of(&self.plan.policy().clone().founded_with(pool).with_lanes(lanes)))
+        Ok(Policy::of(
+            &self
+                .plan
+                .policy()
+                .clone()
+                .founded_with(pool)
+                .with_lanes(lanes)
+                .dealt_for_ipv6(dealt_for_ipv6(fixed_settings)),
+        ))
     }
 
     fn policy_words(&self) -> &'static str {
@@ -199,10 +232,19 @@ impl function::Plan for NodePlan {
         Ok(self.plan.check_far_ends_of_rules()?)
     }
 
+    fn check_founding(&self) -> Result<()> {
+        self.check_new()?;
+        self.plan.check_places_of_forwards().map_err(|error| {
+            anyhow!("{error}, or give the file the `[nat.placement]` that `keel policy show` prints in the cluster that had this forward")
+        })
+    }
+
     fn warnings(&self) -> Vec<String> {
         let misplaced = self.plan.check_places_of_forwards().err();
-        let misplaced = misplaced.map(|error| format!("in a cluster that this file founds, {error}"));
+        let misplaced =
+            misplaced.map(|error| format!("this file cannot found a cluster, since in that {error}"));
         let lacks_accounts = self.radius.is_some() && self.log.protocol == CollectorProtocol::Netflow9Udp;
+        let lacks_sessions = self.radius.is_some() && self.plan.sessions_per_shard() == 0;
         let is_lossy = self.log.collector.is_some() && self.log.protocol.is_udp();
         let more_lossy = self.log.more_collectors.iter().filter(|it| it.protocol.is_udp());
         self.plan
@@ -212,6 +254,7 @@ impl function::Plan for NodePlan {
             .chain(misplaced)
             .chain(is_lossy.then(|| format!("`log.protocol` {OVER_UDP}")))
             .chain(more_lossy.map(|it| format!("`log.more_collectors[{:?}].protocol` {OVER_UDP}", it.name)))
+            .chain(lacks_sessions.then(|| NO_SESSIONS.to_owned()))
             .chain(lacks_accounts.then(|| NO_ACCOUNTS.to_owned()))
             .collect()
     }
@@ -258,4 +301,8 @@ impl function::Plan for NodePlan {
     fn addresses_of(&self, shard: ShardId) -> Vec<String> {
         self.plan.addresses_of(shard).iter().map(ToString::to_string).collect()
     }
+}
+
+fn dealt_for_ipv6(fixed_settings: &BTreeMap<String, String>) -> Option<bool> {
+    fixed_settings.get(Placement::DEALT_FOR_IPV6)?.parse().ok()
 }

@@ -45,6 +45,17 @@ impl NodePlan {
         }
     }
 
+    /// The same node's settings around another plan.
+    pub(super) fn around(&self, plan: Plan) -> Self {
+        Self {
+            floods: self.floods.clone(),
+            radius: self.radius.clone(),
+            takes_realms: self.takes_realms,
+            wire_lacks: self.wire_lacks.clone(),
+            ..Self::new(plan, self.log.clone(), self.bgp.clone())
+        }
+    }
+
     pub(crate) fn avoided(&self) -> MutexGuard<'_, Vec<Ipv4Addr>> {
         self.avoided.lock().expect("nothing panics under this lock")
     }

@@ -6,6 +6,8 @@ use keel_node::config::policy::{first, successor, text};
 use super::*;
 use crate::config::NatSections;
 
+const FORMAT: Format = keel_state::Formats::RUNTIME.newest;
+
 fn plan_of(settings: &str, shards: u16) -> Arc<dyn function::Plan> {
     Arc::new(NodePlan::new(
         Plan::new(toml::from_str(settings).unwrap(), shards).unwrap(),
@@ -41,18 +43,18 @@ fn the_pool_never_grows_until_etcd_could_not_replace_the_policy() {
         plan_of(&settings, 4096)
     };
     let (mut running, mut ranges) = (file(1), 1);
-    while let Ok(steps) = running.steps_to(&*file(ranges + 1)) {
+    while let Ok(steps) = running.steps_to(&*file(ranges + 1), FORMAT) {
         assert!(steps.iter().all(|step| 2 * text(step).len() < ETCD_REQUEST), "after {ranges} additions");
         (running, ranges) = (running.with_policy(steps.last().unwrap()).unwrap(), ranges + 1);
     }
     assert!(ranges > 5, "only {ranges} ranges");
-    running.steps_to(&*file(ranges)).expect("other changes can still be made");
+    running.steps_to(&*file(ranges), FORMAT).expect("other changes can still be made");
 }
 
 #[test]
 fn a_running_node_refuses_what_no_apply_made() {
     let founded = file("'198.18.0.0/30'");
-    let steps = founded.steps_to(&*file("'198.18.0.0/30', '198.18.1.1'")).unwrap();
+    let steps = founded.steps_to(&*file("'198.18.0.0/30', '198.18.1.1'"), FORMAT).unwrap();
     let (running, stored) = (founded.with_policy(&steps[1]).unwrap(), text(&steps[1]));
     let next = stored.replace(r#""version":2"#, r#""version":3"#);
     for good in [&text(&steps[0]), &stored, &next] {
@@ -88,7 +90,7 @@ fn the_first_entry_of_each_list_can_be_added_as_the_manual_writes_it() {
         "[[nat.bypass]]\ndestination = '198.19.0.1'",
         "[[timeouts.udp_by_port]]\ndestination_ports = 500\nidle_s = 900",
     ] {
-        let edited = parse(&format!("{}\n{entry}", as_file(&file, &*file.plan).unwrap()));
+        let edited = parse(&format!("{}\n{entry}", as_file(&file, &*file.plan, FORMAT).unwrap()));
         assert!(policy::differs(&*file.plan, &*edited.plan), "{entry}");
     }
 }
@@ -103,14 +105,15 @@ fn what_is_shown_would_change_nothing_whatever_was_added_and_retired() {
             firewall = { pass_protocols = [47], rules = [{ action = "drop", protocol = "udp", source = "100.64.0.0/24", destination_ports = "5-7" }] }
         });
     let wanted = parse(&wanted.to_string());
-    let in_force = file.plan.with_policy(file.plan.steps_to(&*wanted.plan).unwrap().last().unwrap());
+    let in_force = file.plan.with_policy(file.plan.steps_to(&*wanted.plan, FORMAT).unwrap().last().unwrap());
     let in_force = in_force.unwrap();
     assert!(policy::differs(&*file.plan, &*in_force) && !policy::differs(&*wanted.plan, &*in_force));
 
     // The second time, the file has a `based_on_version` already.
-    let shown = parse(&as_file(&parse(&as_file(&file, &*file.plan).unwrap()), &*in_force).unwrap());
+    let shown =
+        parse(&as_file(&parse(&as_file(&file, &*file.plan, FORMAT).unwrap()), &*in_force, FORMAT).unwrap());
     assert_eq!(shown.based_on_version(), Some(in_force.policy().version));
-    let [mut next] = in_force.steps_to(&*shown.plan).unwrap().try_into().unwrap();
+    let [mut next] = in_force.steps_to(&*shown.plan, FORMAT).unwrap().try_into().unwrap();
     next.version -= 1;
     assert_eq!(policy::text(&next), policy::text(in_force.policy()));
     let own = |config: &Config| {
@@ -129,7 +132,7 @@ fn a_release_from_a_named_pool_leaves_nothing_for_the_same_file_to_change() {
         plan_of(&format!("{rest}\nnat.pools = [{{ name = 'b', addresses = ['{addresses}'] }}]"), 2)
     };
     let (founded, wanted) = (file("198.18.1.0/29"), file("198.18.1.0/30"));
-    let last_step = |from: &dyn function::Plan| from.steps_to(&*wanted).unwrap().pop().unwrap();
+    let last_step = |from: &dyn function::Plan| from.steps_to(&*wanted, FORMAT).unwrap().pop().unwrap();
     let retired = founded.with_policy(&last_step(&*founded)).unwrap();
     let release =
         Policy::of(&keel_functions::Policy::releasing(within(&*retired), &within(&*retired).draining()));
@@ -158,13 +161,13 @@ fn the_rest_of_ports_is_in_the_policy() {
     };
     let (own, wanted) = (with_rest(1), with_rest(600));
     let running = own.with_policy(&own.policy_with_rest(own.rest())).unwrap();
-    let stored = text(&running.steps_to(&*wanted).unwrap()[0]);
+    let stored = text(&running.steps_to(&*wanted, FORMAT).unwrap()[0]);
     assert!(stored.contains("port_rest_s"));
     let in_force = successor(&*running, stored.as_bytes()).unwrap();
     assert_eq!(in_force.rest().as_secs(), 600);
     assert!(policy::differs(&*own, &*in_force));
     // So it is when a trial is undone, to a version that had none.
-    let back = in_force.steps_to(&*in_force.with_policy(own.policy()).unwrap()).unwrap();
+    let back = in_force.steps_to(&*in_force.with_policy(own.policy()).unwrap(), FORMAT).unwrap();
     assert_eq!(in_force.with_policy(&back[0]).unwrap().rest().as_secs(), 1);
 }
 

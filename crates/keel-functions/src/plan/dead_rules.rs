@@ -11,7 +11,7 @@ use super::check::error;
 use super::membership::section_of;
 use super::{Addresses, ClassPlan, Plan, SettingsError, Translation, ipv6};
 use crate::firewall::{Firewall, Opening};
-use crate::{Action, Direction, Filtering, PortSet, Realm, Rule};
+use crate::{Action, Direction, Filtering, Gateway, PortSet, Realm, Rule};
 
 /// A generated list may have thousands with the same slip.
 const MOST_NAMED: usize = 10;
@@ -100,16 +100,20 @@ impl Plan {
     }
 
     fn why_none_in(&self, rule: &Rule, class: Option<&ClassPlan>) -> Option<&'static str> {
-        let keeps_out = |it: Translation| {
-            it.filtering == Filtering::AddressAndPortDependent
-                || rule.protocol.is_some_and(|it| !it.has_ports())
+        let is_for = |protocol| rule.protocol.is_none_or(|it| it == protocol);
+        let lets_callers_in = |class: &ClassPlan, translation: Translation| {
+            let is_open = translation.filtering != Filtering::AddressAndPortDependent || self.pcp().is_some();
+            is_open && rule.protocol.is_none_or(Protocol::has_ports)
+                || class.gateways.contains(&Gateway::Ftp) && is_for(Protocol::Tcp)
+                || class.gateways.contains(&Gateway::Tftp) && is_for(Protocol::Udp)
         };
-        let is_shut = |class: &ClassPlan| class.translation.is_some_and(keeps_out);
+        let is_shut = |class: &ClassPlan| class.translation.is_some_and(|it| !lets_callers_in(class, it));
         let may_be_ipv6 =
             self.ipv6.is_some() && !matches!(rule.source.or(rule.destination), Some(IpNet::V4(_)));
         let is_closed = !may_be_ipv6
             && self.nat.as_ref().is_some_and(|nat| !nat.has_bypass())
             && self.forwards().is_empty()
+            && self.policy().nat.one_to_one.is_empty()
             && class.map_or_else(|| self.classes.iter().all(is_shut), is_shut);
         let is_ours = |prefix| {
             self.has_subscriber_in(prefix, class)

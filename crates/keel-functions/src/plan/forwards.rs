@@ -1,7 +1,7 @@
 //! Checks `nat.forwards`.
 //!
 //! Whether a forward's address is in its subscriber's shard depends on how the cluster's pool has grown, which no file says. So one
-//! that is *misplaced* leaves a plan valid, and has no effect. No [step](crate::Policy::steps) leads to such a plan.
+//! that is *misplaced* leaves a plan valid, and has no effect. No [step](crate::Policy::steps) leads to such a plan, and no cluster is founded on one.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};

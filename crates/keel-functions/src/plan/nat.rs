@@ -111,7 +111,7 @@ impl NatPlan {
         Ok(Self {
             pool: FoundingPool::new(
                 pool,
-                policy.nat.lanes.then(|| PoolLanes::new(len, policy.ipv6.is_some())),
+                policy.nat.lanes.then(|| PoolLanes::new(len, policy.is_dealt_for_ipv6())),
             ),
             pools: Pools::new(&policy.nat, subscribers)?,
             added: RangeMap::new(added).expect("they were checked with the pool"),
@@ -180,20 +180,9 @@ impl NatPlan {
         self.has(address) && !self.is_released(address)
     }
 
-    /// All such addresses.
-    pub(super) fn owned(&self) -> Addresses {
-        let added = self.added.entries().iter().map(|&(range, _)| range);
-        Addresses::union(self.pool.ranges().copied().chain(added)).without(&self.released)
-    }
-
     #[inline]
     pub fn is_released(&self, address: Ipv4Addr) -> bool {
         self.released.len() > 0 && self.released.contains(address)
-    }
-
-    /// The retired addresses that have not been released, in order.
-    pub fn draining(&self) -> impl Iterator<Item = Ipv4Addr> {
-        self.retired.ranges().flat_map(AddressRange::addresses).filter(|&address| !self.is_released(address))
     }
 
     #[inline]

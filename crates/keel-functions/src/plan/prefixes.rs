@@ -1,6 +1,6 @@
 //! A shard's part of the pool, in the form that routers take.
 
-use ipnet::{IpNet, Ipv4Net, Ipv4Subnets};
+use ipnet::{Ipv4Net, Ipv4Subnets};
 use keel_state::ShardId;
 
 use super::{Plan, Stretch};
@@ -28,14 +28,6 @@ impl Plan {
             .iter()
             .flat_map(|run| Ipv4Subnets::new(run.first(), run.last(), 0))
             .collect()
-    }
-
-    /// The fewest prefixes that cover the pools, without what has been released, and the subscribers that are not translated.
-    pub fn outside_routes(&self) -> Vec<IpNet> {
-        let pools = self.nat.iter().flat_map(|nat| nat.owned().to_vec());
-        let pools = pools.flat_map(|range| Ipv4Subnets::new(range.first(), range.last(), 0)).map(IpNet::V4);
-        let is_public = |prefix: &IpNet| self.nat.is_none() || prefix.addr().is_ipv6();
-        pools.chain(self.policy().subscriber_prefixes().into_iter().filter(is_public)).collect()
     }
 
     /// The same as [`addresses_of`](Self::addresses_of), with the founding ones as a stretch if that is shorter.

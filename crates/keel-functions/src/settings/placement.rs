@@ -14,6 +14,10 @@ pub struct Placement {
     /// Subscribers and addresses are dealt by lane, so that a card can tell their worker. A file without this table has lanes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) lanes: bool,
+    /// With lanes, a new cluster that has `[ipv6]` deals its addresses in another order than one without. This says which order it is, so
+    /// that a rebuild can add that section or take it away. By default it goes by the file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) dealt_for_ipv6: Option<bool>,
     /// The realms whose subscribers have lanes too. By default they are the first that the file lists.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) realms_in_lanes: Option<Vec<u32>>,
@@ -35,10 +39,12 @@ impl Placement {
     pub(crate) const MOST_ADDRESSES_IN_LANES: u64 = 1 << 20;
     /// The fixed setting that a cluster with lanes has.
     pub const LANES: &str = "nat.placement.lanes";
+    /// The one that a cluster has if it was rebuilt to add IPv6, or to take it away.
+    pub const DEALT_FOR_IPV6: &str = "nat.placement.dealt_for_ipv6";
 }
 
 /// Subscribers that are spread over these shards only.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Pin {
     pub subscribers: Vec<AddressRange>,

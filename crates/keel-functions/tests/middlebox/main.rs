@@ -43,6 +43,7 @@ mod reclaim;
 mod refresh;
 mod retired;
 mod rig;
+mod routes;
 mod rules;
 mod sessions;
 mod settings;

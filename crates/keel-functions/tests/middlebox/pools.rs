@@ -95,6 +95,9 @@ fn new_flows_leave_an_excluded_address_at_once_and_a_retired_one_when_the_old_ha
         let [mut next] = Policy::steps(&plan, &shown).unwrap().try_into().unwrap();
         next.version -= 1;
         assert_eq!(format!("{next:?}"), format!("{:?}", plan.policy()));
+        // It is released only once it has left its pool.
+        assert_eq!(rig.release().draining(), []);
+        rig.apply(&base.replace("203.0.113.0/31", &other.to_string()));
         assert_eq!(rig.release().draining().len(), 1);
         [301.0, 121.0].into_iter().for_each(|seconds| rig.wait(seconds));
         assert_eq!(rig.release().draining(), []);

@@ -243,6 +243,9 @@ fn a_rule_that_can_decide_nothing_is_warned_of() {
         Plan::new(settings(&format!("{way}\nfirewall.rules = [{rules}]")), 1).unwrap().dead_rules()
     };
     let (no_nat, bypass) = ("nat.enabled = false", "nat.bypass = [{ destination = '192.0.2.1' }]");
+    let pcp = "pcp.address = '192.0.0.9'";
+    let one_to_one =
+        "nat.pool = ['198.18.0.0/31']\nnat.one_to_one = [{ external = '198.18.0.1', inside = '100.64.0.7' }]";
     for (way, conditions, why) in [
         ("", "direction = 'out', source = '198.18.0.1'", Some("`source` has no subscriber")),
         ("", "source = '192.0.2.1'", Some("rules do not judge the answers")),
@@ -255,6 +258,12 @@ fn a_rule_that_can_decide_nothing_is_warned_of() {
         (OPEN, "direction = 'in', source = '198.18.0.1', destination = '100.64.0.7'", None),
         (OPEN, "direction = 'in', destination = '198.18.0.0/24'", None),
         (bypass, "direction = 'in'", None),
+        (one_to_one, "direction = 'in', protocol = 'icmp'", None),
+        (pcp, "direction = 'in', protocol = 'udp'", None),
+        (pcp, "direction = 'in', protocol = 'icmp'", Some("lets no such flow open")),
+        ("nat.gateways = ['tftp']", "direction = 'in', protocol = 'udp'", None),
+        ("nat.gateways = ['ftp']", "direction = 'in'", None),
+        ("nat.gateways = ['ftp']", "direction = 'in', protocol = 'udp'", Some("lets no such flow open")),
         (no_nat, "source = '100.64.0.7', destination = '100.64.0.8'", None),
     ] {
         let said = warnings(way, &format!("{{ action = 'drop', {conditions} }}"));

@@ -274,6 +274,10 @@ impl Terms {
         listed.map(|it| it.first().into()).filter(|&it| !is_among(&nat.exclude, it)).collect()
     }
 
+    pub fn is_excluded(&self, address: IpAddr) -> bool {
+        is_among(&self.settings.nat.exclude, address)
+    }
+
     /// Whether a new flow needs translation.
     pub fn translates(&self, ends: &Ends) -> bool {
         let is_bypassed = self.settings.nat.bypass.iter().any(|it| {

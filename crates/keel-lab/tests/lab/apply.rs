@@ -149,6 +149,7 @@ fn a_stale_file_undoes_nothing_unless_it_is_forced() -> Result<()> {
         change(&first, setting)?;
     }
     lab.expect_warning("in the files of n1, n2 are ignored")?;
+    lab.expect_warning("the files of n0 have the cluster's policy but not its placement")?;
     expect_refused(&second, "timeouts.udp_s=100")?;
 
     // The key is not beside these.

@@ -2,8 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use keel::config::Config;
+use keel_etcd::{Applied, Sources, Succeeded, Succession};
 use keel_lab::addresses::Side;
-use keel_lab::system::wait;
+use keel_lab::system::{command, wait};
 use serde_json::{Value, json};
 
 use crate::support::nftables::Table;
@@ -88,7 +89,7 @@ fn a_change_that_nobody_confirms_is_undone_though_the_first_node_dies() -> Resul
     flow.expect_alive()
 }
 
-/// A command that has waited at its prompt archives the version that it read, and only then learns that it comes too late.
+/// A command that has waited at its prompt would archive the version that it read, and delete all later ones.
 #[test]
 fn a_command_that_was_overtaken_leaves_the_way_back() -> Result<()> {
     let lab = TestLab::calm(3, &[])?;
@@ -99,7 +100,18 @@ fn a_command_that_was_overtaken_leaves_the_way_back() -> Result<()> {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let etcd = config.etcd().await?;
             let first = etcd.archived_policy(1).await?.context("version 1 is not kept")?;
-            Ok(etcd.archive_policy(1, &first, None).await?)
+            let (note, sources) =
+                (Applied { version: 2, owes_rejudge: false }, &Sources { version: 2, files: Vec::new() });
+            let late = Succession {
+                old: Some(&first),
+                old_version: Some(1),
+                spared: None,
+                new: b"{}",
+                note,
+                sources,
+            };
+            ensure!(etcd.apply_policy(&late).await? == Succeeded::No, "it was not overtaken");
+            Ok(())
         })
     })?;
     lab.keel(&["policy", "rollback", "--yes"])?;
@@ -220,6 +232,39 @@ fn a_rollback_does_not_step_over_versions_that_etcd_has_lost() -> Result<()> {
     wait::until("etcd to be mended", || lab.keel(&["restore-map"]))?;
     let error = lab.keel(&["policy", "rollback", "--yes"]).expect_err("version 3 is lost");
     assert!(error.to_string().contains("has lost the version before 4"), "{error}");
+    Ok(())
+}
+
+#[test]
+fn no_command_denies_a_trial_that_a_restored_etcd_has_lost() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    lab.cluster().snapshot_etcd()?;
+    apply(&lab, &["timeouts.udp_s=200"], &["--confirm-within", "1h"])?;
+    lab.cluster().restore_etcd()?;
+    for words in [&["policy", "confirm"][..], &["policy", "rollback", "--yes"], &["policy", "history"]] {
+        let error = lab.keel(words).expect_err("etcd has version 1").to_string();
+        assert!(error.contains("keel restore-map"), "{words:?}: {error}");
+    }
+    wait::until("etcd to be mended", || lab.keel(&["restore-map"]))?;
+    lab.keel(&["policy", "confirm"]).map(drop)
+}
+
+#[test]
+fn no_node_starts_that_could_not_follow_when_a_trial_is_undone() -> Result<()> {
+    let lab = TestLab::up(4, &["log.directory=blocks"])?;
+    apply(&lab, &["log.enabled=false"], &["--confirm-within", "1h"])?;
+    lab.cluster().stop(3)?;
+    let file = lab.cluster().config_file(3);
+    let mut without_log: toml::Table = std::fs::read_to_string(&file)?.parse()?;
+    without_log.remove("log");
+    std::fs::write(&file, without_log.to_string())?;
+    let mut node = command("timeout");
+    node.args(["--signal=KILL", "30"])
+        .arg(lab.cluster().keel()?.get_program())
+        .args(["node", "--config"])
+        .arg(file);
+    let error = lab.cluster().node_namespace(3).run(&mut node).expect_err("it runs").to_string();
+    assert!(error.contains("may return to version 1") && error.contains("`log.directory`"), "{error}");
     Ok(())
 }
 

@@ -193,6 +193,9 @@ pub struct NodeMemory {
 pub struct FileStanding {
     /// Whether it has another policy now.
     pub differs: bool,
+    /// Whether it has the same, but would found a cluster that has some of that in other shards.
+    #[serde(default)]
+    pub is_placed_otherwise: bool,
     /// What the function calls the contents of a policy.
     pub policy_words: String,
     /// Its identity when it last had the one in force, and that version.

@@ -33,7 +33,7 @@ impl Create {
             if let Some(node) = ask_everyone(config, &stored).await.witnesses().next() {
                 bail!("{} runs in cluster {name:?}, so etcd was wiped; run `keel restore-map`", node.name);
             }
-            config.plan.check_new().context("nothing was created")?;
+            config.plan.check_founding().context("nothing was created")?;
             if config.plan.rest().is_zero() {
                 say!("This creates cluster {name:?}.");
             } else {

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use keel_state::Format;
 use serde_json::json;
 
 use super::apply::{Change, rollback, trial};
@@ -54,7 +55,7 @@ pub enum Policy {
 impl Policy {
     /// What `keel policy show --json` prints.
     pub fn document(config: &Config) -> Result<serde_json::Value> {
-        document(&*block_on(in_force(config))?)
+        document(&*block_on(in_force(config))?.0)
     }
 
     /// Runs the command.
@@ -69,7 +70,7 @@ impl Policy {
 }
 
 async fn show(config: &Config, version: Option<u64>, json: bool) -> Result<()> {
-    let mut plan = in_force(config).await?;
+    let (mut plan, format) = in_force(config).await?;
     if let Some(version) = version {
         let old = versions::numbered(&config.etcd().await?, config, &*plan, version).await?;
         if let Some(loss) = versions::lost_rest(&*old, &*plan) {
@@ -79,8 +80,14 @@ async fn show(config: &Config, version: Option<u64>, json: bool) -> Result<()> {
     }
     let text = match json {
         true => format!("{:#}\n", document(&*plan)?),
-        false => as_file(config, &*plan)?,
+        false => as_file(config, &*plan, format)?,
     };
+    if let Some(Err(error)) = (!json).then(|| (config.parse_another)(&text)) {
+        complain(format_args!(
+            "warning: node {:?} could not start with this file: {error:#}",
+            config.node.name
+        ));
+    }
     Ok(io::stdout().write_all(text.as_bytes())?)
 }
 
@@ -89,18 +96,21 @@ fn document(plan: &dyn Plan) -> Result<serde_json::Value> {
     Ok(json!({ "version": version, "origin": origin, "cluster": cluster, "settings": plan.sections()? }))
 }
 
-/// By the nodes' word, so it needs no etcd.
-async fn in_force(config: &Config) -> Result<Arc<dyn Plan>> {
+/// By the nodes' word, so it needs no etcd. The format that they use comes with it.
+async fn in_force(config: &Config) -> Result<(Arc<dyn Plan>, Format)> {
     let client = Client::find(config).await?;
-    let newest = client.summary().await.nodes.iter().map(|node| node.policy).max().unwrap_or(0);
+    let nodes = client.statuses().await;
+    let newest = nodes.iter().map(|node| node.policy).max().unwrap_or(0);
+    let format =
+        nodes.iter().map(|node| node.view.formats.newest).fold(config.plan.formats().oldest, Format::join);
     let is_newest = |text: &str| policy::parse(text.as_bytes()).is_ok_and(|it| it.version >= newest);
     let text = client.find_policy(is_newest).await.context("no node answers; see `keel status`")?;
-    policy::plan(&*config.plan, text.as_bytes())
+    Ok((policy::plan(&*config.plan, text.as_bytes())?, format))
 }
 
 async fn history(config: &Config, limit: usize, json: bool) -> Result<()> {
     let etcd = config.etcd().await?;
-    let (_, newest) = versions::stored(&etcd, config).await?;
+    let (_, newest) = versions::current(&Client::find(config).await?, &etcd, config).await?;
     let mut earlier = versions::earlier(&etcd, config, &*newest).await?.into_iter();
     let (mut next, mut entries) = (Some(newest.policy().clone()), Vec::new());
     while let Some(this) = next.take().filter(|_| entries.len() < limit) {

@@ -2,12 +2,19 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keel_etcd::{Contents, Etcd};
+use keel_state::Format;
 use toml::{Table, Value};
 
+use crate::admin::Client;
 use crate::config::{Config, policy};
 use crate::function::Plan;
+
+pub(super) const RESTORE_FIRST: &str =
+    "etcd has lost some of what the nodes know; run `keel restore-map` first";
+/// The first format whose releases all take a file with `based_on_digest`.
+const FIRST_WITH_DIGEST: Format = Format::of_runtime(17);
 
 /// All that etcd holds, and the plan of its policy.
 pub(super) async fn stored(etcd: &Etcd, config: &Config) -> Result<(Contents, Arc<dyn Plan>)> {
@@ -16,6 +23,18 @@ pub(super) async fn stored(etcd: &Etcd, config: &Config) -> Result<(Contents, Ar
     let text =
         text.context("etcd has no policy; start a node, or run `keel restore-map` if etcd was wiped")?;
     let plan = policy::plan(&*config.plan, text)?;
+    Ok((stored, plan))
+}
+
+/// The same, unless a node has a later one.
+pub(super) async fn current(
+    client: &Client,
+    etcd: &Etcd,
+    config: &Config,
+) -> Result<(Contents, Arc<dyn Plan>)> {
+    let newest = client.statuses().await.iter().map(|node| node.policy).max().unwrap_or(0);
+    let (stored, plan) = stored(etcd, config).await?;
+    ensure!(plan.policy().version >= newest, RESTORE_FIRST);
     Ok((stored, plan))
 }
 
@@ -59,31 +78,44 @@ pub(super) async fn earlier(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> 
     Ok(all.into_iter().rev().filter(|&it| it < newest.policy().version).collect())
 }
 
-/// The configuration that [`as_file`] would be read as. It lacks what `plan` remembers of its own past.
-pub(super) fn as_config(config: &Config, plan: &dyn Plan) -> Result<Config> {
-    (config.parse_another)(&as_file(config, plan)?)
+/// The plan of a file with the same settings. It lacks what `plan` remembers of its own past.
+pub(super) fn afresh(plan: &dyn Plan) -> Result<Arc<dyn Plan>> {
+    plan.with_sections(plan.sections()?)
 }
 
-/// The file of `config`, in which each section that the policy has a say in is as `in_force` has it.
-pub fn as_file(config: &Config, in_force: &dyn Plan) -> Result<String> {
-    with_sections(config, in_force, in_force.sections()?)
-}
-
-/// The same, with these in place of its own.
-pub(super) fn with_sections(config: &Config, in_force: &dyn Plan, sections: Table) -> Result<String> {
+/// The file of `config`, in which each section that a policy has a say in is as `in_force` has it. Any release that speaks `format`
+/// can read it, since a node may go back to any of those.
+pub fn as_file(config: &Config, in_force: &dyn Plan, format: Format) -> Result<String> {
+    let (mut sections, own) = (in_force.sections()?, config.plan.sections()?);
+    for (setting, _) in in_force.new_settings().into_iter().filter(|&(_, since)| !format.includes(since)) {
+        remove(&mut sections, &setting);
+    }
     let mut rest: Table = config.source.text.parse()?;
-    rest.retain(|name, _| name != "based_on_version" && !sections.contains_key(name));
+    rest.retain(|name, _| {
+        !name.starts_with("based_on_") && !sections.contains_key(name) && !own.contains_key(name)
+    });
     if let Some((cluster, copies)) =
         rest.get_mut("cluster").and_then(Value::as_table_mut).zip(in_force.policy().copies())
     {
         cluster.insert("copies".to_owned(), Value::Integer(copies as i64));
     }
     let (version, cluster, node) = (in_force.policy().version, &config.cluster.name, &config.node.name);
+    let digest = match format.includes(FIRST_WITH_DIGEST) {
+        true => format!("based_on_digest = \"{}\"\n", policy::digest(in_force.policy())),
+        false => String::new(),
+    };
     Ok(format!(
         "# The policy of cluster {cluster:?}. Edit it, and run `keel apply` with it.\n\
-         based_on_version = {version}\n\n{}\n\
+         based_on_version = {version}\n{digest}\n{}\n\
          # But for `cluster.copies`, the rest is as in the file of node {node:?}.\n\n{}",
         toml::to_string_pretty(&sections)?,
         toml::to_string_pretty(&rest)?
     ))
+}
+
+fn remove(table: &mut Table, setting: &str) -> Option<Value> {
+    match setting.split_once('.') {
+        Some((name, rest)) => remove(table.get_mut(name)?.as_table_mut()?, rest),
+        None => table.remove(setting),
+    }
 }

@@ -10,6 +10,7 @@ use serde::Deserialize;
 #[serde(deny_unknown_fields)]
 pub(super) struct File {
     pub based_on_version: Option<u64>,
+    pub based_on_digest: Option<String>,
     pub node: Node,
     pub cluster: Cluster,
     pub etcd: Option<super::ManagedEtcd>,

@@ -140,8 +140,10 @@ impl Config {
         text: &str,
         read_key: impl FnOnce(&Path) -> Result<KeyRing>,
     ) -> Result<Self> {
-        let (File { based_on_version, node, cluster, etcd: managed_etcd, wire, fencing }, sections) =
-            sections::read::<S>(text)?;
+        let (
+            File { based_on_version, based_on_digest, node, cluster, etcd: managed_etcd, wire, fencing },
+            sections,
+        ) = sections::read::<S>(text)?;
         check::node(&node)?;
         check::cluster(&cluster)?;
         check::rounds_in_hold(&node, &cluster)?;
@@ -152,13 +154,25 @@ impl Config {
         managed_etcd.iter().try_for_each(|etcd| etcd.check(&node, &cluster))?;
         fencing.iter().try_for_each(|fencing| fencing.check(&node.name))?;
         let hand_off_mtu = cluster.mtu - HAND_OFF_OVERHEAD;
-        let plan =
-            sections.plan(&Site { node: &node, cluster: &cluster, wire: &wire, hand_off_mtu, folder })?;
+        let was_shown = based_on_version.is_some();
+        let plan = sections.plan(&Site {
+            node: &node,
+            cluster: &cluster,
+            wire: &wire,
+            hand_off_mtu,
+            folder,
+            was_shown,
+        })?;
         let own = Some(ClusterPolicy { copies: cluster.copies });
         let plan = plan.with_policy(&Policy { cluster: own, ..plan.policy().clone() })?;
         plan.check_needs()?;
         policy::check_length(plan.policy(), "the policy")?;
-        let source = Source { text: text.into(), based_on: based_on_version, file: None };
+        let source = Source {
+            text: text.into(),
+            based_on: based_on_version,
+            digest: based_on_digest.filter(|_| was_shown),
+            file: None,
+        };
         let config = Self {
             key: read_key(&cluster.key_file)?,
             etcd_tls: None,
@@ -181,6 +195,12 @@ impl Config {
     /// The version of the policy from which `keel policy show` made the file, if it did.
     pub fn based_on_version(&self) -> Option<u64> {
         self.source.based_on
+    }
+
+    /// The same node with another `plan`, which no file has, and which is to follow `version`.
+    pub(crate) fn wanting(&self, plan: Arc<dyn Plan>, version: u64) -> Self {
+        let source = Source { text: "".into(), based_on: Some(version), digest: None, file: None };
+        Self { plan, source, ..self.clone() }
     }
 
     /// `cluster.copies`, by the plan's policy.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use keel_etcd::{Applied, ClusterSpec, Contents, MOST_POLICY_BYTES, MOST_POLICY_TEXT, stored_policy};
+use keel_state::Format;
 use serde_json::Value;
 
 pub(crate) use super::changes::{changes, changes_beside_policy};
@@ -42,7 +43,7 @@ pub(crate) fn check_format(plan: &dyn Plan, stored: &Contents) -> Result<()> {
             _ => value.get(key).is_some_and(|value| has(value, rest, wanted)),
         }
     }
-    let in_use = stored.formats.map_or(plan.formats().oldest, |formats| formats.newest);
+    let in_use = format_in_use(plan, stored);
     for (setting, _) in plan.new_settings().into_iter().filter(|&(_, since)| !in_use.includes(since)) {
         let (path, wanted) =
             setting.split_once(" = ").map_or((&*setting, None), |(path, it)| (path, Some(it)));
@@ -55,10 +56,24 @@ pub(crate) fn check_format(plan: &dyn Plan, stored: &Contents) -> Result<()> {
     Ok(())
 }
 
-/// Its bytes as text, and in etcd.
+/// The newest format that the cluster uses, of those that the program of `plan` speaks.
+pub(crate) fn format_in_use(plan: &dyn Plan, stored: &Contents) -> Format {
+    stored.formats.map_or(plan.formats().oldest, |formats| formats.newest)
+}
+
+/// Its bytes as text, and the most that it takes in etcd.
 pub fn lengths(policy: &Policy) -> [usize; 2] {
     let text = text(policy);
-    [text.len(), stored_policy(text.as_bytes()).len()]
+    match text.len() {
+        short @ ..=MOST_POLICY_BYTES => [short; 2],
+        long => [long, stored_policy(text.as_bytes()).len()],
+    }
+}
+
+/// Tells its settings from those of another cluster's version of the same number, or of one that etcd has since lost.
+pub(crate) fn digest(Policy { cluster, settings, .. }: &Policy) -> String {
+    let bare = Policy { cluster: *cluster, settings: settings.clone(), ..Policy::default() };
+    format!("{:016x}", twox_hash::XxHash3_64::oneshot(text(&bare).as_bytes()))
 }
 
 /// As etcd is given it.

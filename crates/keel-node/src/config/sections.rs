@@ -33,6 +33,8 @@ pub struct Site<'a> {
     pub hand_off_mtu: usize,
     /// Where relative paths start.
     pub folder: &'a Path,
+    /// Whether `policy show` made the file. Its policy is then the cluster's choice, and no mistake of this node's.
+    pub was_shown: bool,
 }
 
 /// Passes over the sections of any function, for a tool that needs only the runtime's.

@@ -12,6 +12,8 @@ pub(crate) struct Source {
     pub text: Arc<str>,
     /// `based_on_version`: that of the policy from which `keel policy show` made it.
     pub based_on: Option<u64>,
+    /// `based_on_digest`: the [digest](super::policy::digest) of the same.
+    pub digest: Option<String>,
     /// `None` for a pipe, or for text that was never in a file.
     pub file: Option<SourceFile>,
 }

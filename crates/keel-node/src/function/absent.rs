@@ -37,6 +37,10 @@ impl Plan for Absent {
     fn sections(&self) -> Result<toml::Table> {
         Ok(toml::Table::new())
     }
+
+    fn with_sections(&self, _: toml::Table) -> Result<Arc<dyn Plan>> {
+        self.with_policy(&self.0)
+    }
 }
 
 impl Requirements for Absent {}

@@ -75,13 +75,23 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
     /// The sections that a file would have for this policy, for `policy show`.
     fn sections(&self) -> Result<toml::Table>;
 
+    /// The plan of a file that has these in their place, and this plan's `cluster.copies`. The node's other settings have no say in
+    /// whether it is valid.
+    fn with_sections(&self, sections: toml::Table) -> Result<Arc<dyn Plan>>;
+
     /// The policy of such a file. It lacks whatever this one remembers of earlier versions.
     fn policy_of_file(&self) -> Policy {
         self.policy().clone()
     }
 
-    /// The policies that lead from this one to what a file has, numbered in order. Each is in force before the next is stored.
-    fn steps_to(&self, wanted: &dyn Plan) -> Result<Vec<Policy>> {
+    /// Whether a cluster that is founded on this file's plan has in each shard what an `other` plan with the same settings has there.
+    fn has_placement_of(&self, _other: &dyn Plan) -> bool {
+        true
+    }
+
+    /// The policies that lead from this one to what a file has, numbered in order, in a cluster that uses `format`. Each is in force
+    /// before the next is stored.
+    fn steps_to(&self, wanted: &dyn Plan, _format: Format) -> Result<Vec<Policy>> {
         Ok(vec![Policy { version: self.policy().version + 1, ..wanted.policy().clone() }])
     }
 
@@ -113,7 +123,7 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
 
     /// Its policy as the first of a cluster that uses `format`, and that may have its fixed settings already. An earlier release may
     /// have begun that cluster, and then a default that is new does not hold.
-    fn policy_to_found(&self, _fixed_settings: Option<&BTreeMap<String, String>>) -> Policy {
+    fn policy_to_found(&self, _fixed_settings: Option<&BTreeMap<String, String>>, _format: Format) -> Policy {
         self.policy().clone()
     }
 
@@ -125,6 +135,11 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
     /// What is refused in a file that is to found a cluster or change it, though a stored policy may have it.
     fn check_new(&self) -> Result<()> {
         Ok(())
+    }
+
+    /// The same, and what is refused only in a file that is to found one.
+    fn check_founding(&self) -> Result<()> {
+        self.check_new()
     }
 
     /// What is valid but probably a mistake, for `check-config` and `apply`.

@@ -121,9 +121,11 @@ impl OwnFile {
     fn compare(&self, file: &Config, plan: &CurrentPlan) -> u64 {
         let in_force = plan.get();
         let (differs, version) = (policy::differs(&*file.plan, &*in_force), in_force.policy().version);
+        let is_placed_otherwise = !differs && !file.plan.has_placement_of(&*in_force);
         let Reading { standing, revoked_readers, .. } = &mut *self.reading();
         revoked_readers.clone_from(&file.cluster.revoked_readers);
-        (standing.differs, standing.policy_words) = (differs, in_force.policy_words().to_owned());
+        (standing.differs, standing.is_placed_otherwise) = (differs, is_placed_otherwise);
+        standing.policy_words = in_force.policy_words().to_owned();
         if !differs {
             standing.last_match = file.source.identity().map(|identity| (identity.to_owned(), version));
         }

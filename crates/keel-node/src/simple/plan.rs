@@ -134,6 +134,16 @@ impl<F: Function> Plan for SimplePlan<F> {
             (toml::Value::try_from(&self.settings)?, toml::Value::try_from(&self.policy.settings["flows"])?);
         Ok([(SECTION.to_owned(), settings), ("flows".to_owned(), flows)].into_iter().collect())
     }
+
+    fn with_sections(&self, sections: toml::Table) -> Result<Arc<dyn Plan>> {
+        let File::<F> { flows, function } = sections.try_into()?;
+        Self::build(
+            function,
+            self.shards,
+            flows.max,
+            &Policy { cluster: self.policy.cluster, ..Policy::default() },
+        )
+    }
 }
 
 impl<F: Function> Requirements for SimplePlan<F> {}

@@ -106,7 +106,7 @@ fn fixed_ports_are_shown_as_they_were_applied() {
 fn placed() -> Table {
     toml! {
         nat.pool = ["198.18.0.0/24", "198.18.1.0/31"]
-        nat.placement = { lanes = true, realms_in_lanes = [], shards = 48, founding_pool = ["198.18.0.0/24"], added = { "198.18.1.0/31" = 7 }, pinned = [{ subscribers = ["100.64.9.0/24"], shards = [7] }] }
+        nat.placement = { lanes = true, dealt_for_ipv6 = true, realms_in_lanes = [], shards = 48, founding_pool = ["198.18.0.0/24"], added = { "198.18.1.0/31" = 7 }, pinned = [{ subscribers = ["100.64.9.0/24"], shards = [7] }] }
     }
 }
 
@@ -163,19 +163,10 @@ fn these_tests_leave_out_no_setting_of_the_network_functions() {
     let files = [merged(merged(lasting(), policy()), ipv6_policy()), realms(), fixed_ports(), placed()]
         .map(Value::from);
     for setting in every_setting() {
-        let is_the_nodes = [
-            "based_on_version",
-            "node.",
-            "cluster.",
-            "etcd.",
-            "wire.",
-            "bgp.",
-            "floods.",
-            "radius.",
-            "fencing.",
-        ]
-        .iter()
-        .any(|it| setting.starts_with(it));
+        let is_the_nodes =
+            ["based_on_", "node.", "cluster.", "etcd.", "wire.", "bgp.", "floods.", "radius.", "fencing."]
+                .iter()
+                .any(|it| setting.starts_with(it));
         let value = files.iter().find_map(|file| {
             setting.split('.').try_fold(file, |table, key| table.get(0).unwrap_or(table).get(key))
         });

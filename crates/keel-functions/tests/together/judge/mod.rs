@@ -99,6 +99,8 @@ pub struct Judge {
     pub may_go_on: Vec<Ends>,
     /// The external addresses, until they are released.
     pub addresses: BTreeSet<IpAddr>,
+    /// Those that have been.
+    released: BTreeSet<IpAddr>,
     /// Those that have been removed, and by when each has surely given up its port.
     former_forwards: Vec<(Forward, f64)>,
     /// The address on which each subscriber was last given a port, since the pools last changed.
@@ -121,6 +123,7 @@ impl Judge {
             flows,
             may_go_on,
             addresses,
+            released: BTreeSet::new(),
             former_forwards,
             paired,
             openers,
@@ -162,6 +165,7 @@ impl Judge {
     pub fn apply(&mut self, terms: Terms) {
         let old = std::mem::replace(&mut self.terms, terms);
         self.addresses.extend(self.terms.offered());
+        self.addresses.extend(self.released.iter().filter(|&&it| self.terms.is_excluded(it)));
         self.note_new_pools(&old);
         let is_same = self.flows.iter().all(|it| Self::timeout_by(&old, it) == self.timeout(it));
         self.fault.iter_mut().for_each(|it| it.has_same_timeouts &= is_same);
@@ -211,10 +215,14 @@ impl Judge {
         }
     }
 
-    /// An address is released once no port on it is in use or rests, and no sooner (policy.md).
+    /// An address that is in no pool is released once no port on it is in use or rests, and no sooner (policy.md).
     pub fn release_all_but(&mut self, draining: &[AddressRange]) {
         let offered = self.terms.offered();
         for address in self.addresses.clone().into_iter().filter(|it| !offered.contains(it)) {
+            if self.terms.is_excluded(address) {
+                assert!(!is_among(draining, address), "{address} is called retired, and is only excluded");
+                continue;
+            }
             let (is_held, is_kept) =
                 (self.holds(|it| it.external.ip() == address), is_among(draining, address));
             let may_be_forwards = self.all_forwards().any(|it| address == *it.external.ip());
@@ -226,6 +234,7 @@ impl Judge {
             );
             if !is_kept {
                 self.addresses.remove(&address);
+                self.released.insert(address);
                 self.occasions.insert("release".to_owned());
             }
         }

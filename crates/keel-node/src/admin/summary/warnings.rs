@@ -91,6 +91,13 @@ impl Answers<'_> {
                 "the {contents} in the files of {overruled} are ignored, since the cluster has others, but a new cluster would take them; replace each with what `keel policy show` prints there, or run `keel apply` if it is the file that is right"
             ),
         );
+        let unplaced = nodes(&|answer| answer.file.is_placed_otherwise);
+        warn(
+            !unplaced.is_empty(),
+            format!(
+                "the files of {unplaced} have the cluster's policy but not its placement, so a new cluster from them would have other shards for the same addresses; replace each with what `keel policy show` prints there"
+            ),
+        );
         self.limit_warnings().into_iter().for_each(|warning| warn(true, warning));
         let cramped = nodes(&|answer| answer.room < answer.view.to_inherit);
         warn(

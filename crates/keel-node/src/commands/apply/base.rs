@@ -8,23 +8,25 @@ use keel_etcd::{Etcd, Sources};
 
 use crate::admin::Client;
 use crate::config::{Config, Source, policy};
-use crate::function::Plan;
+use crate::function::{Plan, Policy};
 
 /// The newest are kept. One that is forgotten is only refused.
 const MOST_SOURCES: usize = 64;
 
-/// Why `file` may not replace `version`, or `None` if it may. `sources` is what etcd had with that version.
+/// Why `file` may not replace `version`, which has the settings of `running`, or `None` if it may. `sources` is what etcd had with that.
 pub(super) async fn refusal(
     client: &Client,
     file: &Source,
     version: u64,
+    running: &Policy,
     sources: Option<&Sources>,
 ) -> Option<String> {
     // They are ahead if etcd and the nodes have lost the policy that was stored with them.
     let applied = sources.filter(|it| it.version >= version).map_or(&[][..], |it| &it.files);
     let was_applied = applied.iter().any(|it| Some(&**it) == file.identity());
     // Until the first change, there is no other version that a file could be based on.
-    if was_applied || file.based_on.unwrap_or(policy::FOUNDING) == version {
+    let has_number = file.based_on.unwrap_or(policy::FOUNDING) == version;
+    if was_applied || has_number && file.digest.as_ref().is_none_or(|it| *it == policy::digest(running)) {
         return None;
     }
     let is_this_file =
@@ -33,6 +35,9 @@ pub(super) async fn refusal(
         return None;
     }
     let base = match file.based_on {
+        Some(base) if has_number => {
+            format!("is based on a version {base} from before a rebuild or a restore, and not")
+        }
         Some(base) => format!("is based on version {base}, and not"),
         None => "is not based".to_owned(),
     };

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use toml::Table;
 
+use super::outset::{Damage, Outset};
 use super::store::OVERTAKEN;
-use super::{Change, NOT_FINISHED, UNCHANGED, Wish};
-use crate::commands::versions;
-use crate::config::Config;
-use crate::output::{Refused, fact, known_fact};
+use super::{Change, UNCHANGED, Wish};
+use crate::config::{Config, policy};
+use crate::output::Refused;
 use crate::process::block_on;
 
 /// Each failure means that somebody else's change has succeeded.
@@ -18,22 +18,12 @@ const MOST_TRIES: u32 = 30;
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl Change {
-    /// Applies what `edit` makes of the sections of the policy in force, and begins again if that changes meanwhile. So `edit` must
-    /// change nothing the second time. The history calls it `action`.
+    /// Applies what `edit` makes of the sections of the policy in force, and begins again if that changes before this is stored.
+    /// The history calls it `action`.
     pub fn edit(&self, config: &Config, action: &str, edit: impl Fn(&mut Table) -> Result<()>) -> Result<()> {
-        let (mut tries, mut stored_changes) = (0, None);
+        let mut tries = 0;
         loop {
-            let (_, newest) = block_on(async { versions::stored(&config.etcd().await?, config).await })?;
-            let wanted = || {
-                let mut sections = newest.sections()?;
-                edit(&mut sections)?;
-                let wanted = (config.parse_another)(&versions::with_sections(config, &*newest, sections)?)?;
-                wanted.plan.check_new().map(|()| wanted)
-            };
-            let wanted = wanted().map_err(|error| Refused::because(error.context(UNCHANGED)))?;
-            let outcome = self.make(config, wanted, Wish::Edit(action));
-            stored_changes.iter().for_each(|changes| fact("changes", changes));
-            let Err(error) = outcome else { return Ok(()) };
+            let Err(error) = block_on(self.try_to_edit(config, action, &edit)) else { return Ok(()) };
             tries += 1;
             if error.root_cause().to_string() != OVERTAKEN || tries == MOST_TRIES {
                 return Err(if error.to_string().starts_with(UNCHANGED) {
@@ -42,12 +32,25 @@ impl Change {
                     error
                 });
             }
-            if error.to_string() == NOT_FINISHED
-                && known_fact("version") != Some(newest.policy().version.into())
-            {
-                stored_changes = known_fact("changes");
-            }
             std::thread::sleep(PAUSE.mul_f64(f64::from(tries) * rand::random::<f64>()));
         }
+    }
+
+    async fn try_to_edit(
+        &self,
+        config: &Config,
+        action: &str,
+        edit: impl Fn(&mut Table) -> Result<()>,
+    ) -> Result<()> {
+        let outset = Outset::find(config, config, Damage::Fails).await?;
+        let edited = || {
+            let mut sections = outset.in_force.sections()?;
+            edit(&mut sections)?;
+            let plan = outset.in_force.with_sections(sections)?;
+            policy::check_length(plan.policy(), "the policy")?;
+            plan.check_new().map(|()| plan)
+        };
+        let wanted = config.wanting(edited().context(UNCHANGED)?, outset.base);
+        self.make(config, outset, wanted, Wish::Edit(action)).await
     }
 }

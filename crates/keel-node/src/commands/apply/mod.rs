@@ -3,34 +3,30 @@
 mod base;
 mod capacity;
 mod edit;
+mod outset;
 pub(super) mod rollback;
 mod store;
 pub(crate) mod trial;
 
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use keel_etcd::{ClusterSpec, Contents, Etcd};
+use keel_etcd::{Contents, Etcd};
 
+use self::outset::{Damage, Outset};
 pub(crate) use self::store::finish_rejudge;
-use self::store::{Author, OVERTAKEN, Predecessor, following, wait_until_in_force};
+use self::store::{Author, OVERTAKEN, Predecessor, following, roll_out};
 use super::consent::Consent;
 use super::{records, versions};
-use crate::admin::{Client, Recall, Rollout, addresses_to_ask};
+use crate::admin::{Client, Rollout};
 use crate::config::{Config, policy};
 use crate::function::{Origin, Plan, Policy, Selection};
 use crate::output::{complain, fact, say};
 use crate::process::{block_on, user_name};
 
 const LONGEST_COMMENT: usize = 500;
-const RECALL_PATIENCE: Duration = Duration::from_secs(2);
-/// More than can have been stored without any node that answers having heard of them. Each such run of the command fails.
-const VERSIONS_SKIPPED: u64 = 10_000;
 const UNCHANGED: &str = "nothing was changed";
 const NOT_FINISHED: &str = "the change is not finished";
-const RESTORE_FIRST: &str = "etcd has lost some of what the nodes know; run `keel restore-map` first";
 
 /// The arguments of `keel apply`.
 #[derive(clap::Args)]
@@ -105,7 +101,7 @@ impl Apply {
         let mut old = Predecessor { text: stored, version: Some(version) };
         old.replace(&client, &etcd, config, Author::Command, &step, &base::carried_over(sources, version))
             .await?;
-        wait_until_in_force(&client, step.version).await?;
+        roll_out(&client, step.version).await?;
         Ok(Some(step.version))
     }
 
@@ -113,207 +109,209 @@ impl Apply {
     pub fn run(&self, config: &Config) -> Result<()> {
         let wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), config.load_another)?;
         wanted.plan.check_new().context(UNCHANGED)?;
-        self.change.make(config, wanted, Wish::File { force: self.force })
+        block_on(async {
+            let outset = Outset::find(config, &wanted, Damage::IsReplaced).await?;
+            self.change.make(config, outset, wanted, Wish::File { force: self.force }).await
+        })
     }
 }
 
 impl Change {
     /// Gives the cluster the policy of `wanted`.
-    fn make(&self, config: &Config, mut wanted: Config, wish: Wish<'_>) -> Result<()> {
-        block_on(async {
-            let (client, etcd) = (Client::find(config).await?, config.etcd().await?);
-            let stored = etcd.read().await.with_context(|| config.etcd_unreachable())?;
-            let spec = stored.spec.as_ref().context(RESTORE_FIRST)?;
-            // Another run may have stored a later edit of it.
-            ensure!(!wanted.source.has_changed(), "the file has just been edited; run this again");
-            wanted.check_fixed_settings(&policy::beside(&*wanted.plan, spec))?;
-            let start = async {
-                let (running, is_damaged) = running_plan(&client, config, &wanted, &stored, spec).await?;
-                let is_unknown = is_damaged || stored.policy.is_none();
-                let owed =
-                    policy::owes_rejudge(running.policy(), stored.applied).then(|| running.policy().version);
-                let base = running.policy().version;
-                let (running, is_lost) = numbered_above_all(&client, running, &stored, is_unknown).await?;
-                anyhow::Ok((running, is_damaged || is_lost, owed, base))
-            };
-            let start = start.await;
-            if start.is_err() {
-                // The nodes were asked after etcd was read, so it need not have lost what they have.
-                let now_stored = etcd.read().await.with_context(|| config.etcd_unreachable())?;
-                ensure!(now_stored.policy == stored.policy, OVERTAKEN);
-            }
-            let (running, must_replace, owed, base) = start?;
-            ensure!(matches!(wish, Wish::File { .. }) || wanted.source.based_on == Some(base), OVERTAKEN);
-            let (with_rest, nodes_rest) = match wish {
-                Wish::File { .. } | Wish::Edit(_) => base::with_nodes_rest(&client, &*running).await?,
-                Wish::Rollback { .. } => (None, None),
-            };
-            let in_force = with_rest.as_ref().unwrap_or(&running);
-            let mut steps = in_force.steps_to(&*wanted.plan).context(UNCHANGED)?;
-            let last = steps.last().expect("there is always one");
-            let new_copies = last.copies().filter(|&copies| Some(copies) > running.policy().copies());
-            let of_file = std::mem::replace(&mut wanted.plan, running.with_policy(last)?);
-            wanted.check_fixed_settings(spec)?;
-            policy::check_format(&*wanted.plan, &stored).context(UNCHANGED)?;
-            wanted.check_pool(&stored.registrations).context(UNCHANGED)?;
-            wanted.check_routes_of(&stored.registrations, &*running).context(UNCHANGED)?;
+    async fn make(&self, config: &Config, outset: Outset, mut wanted: Config, wish: Wish<'_>) -> Result<()> {
+        let Outset { client, etcd, stored, spec, running, base, in_force, nodes_rest, must_replace, owed } =
+            outset;
+        let (in_force, nodes_rest) = match wish {
+            Wish::File { .. } | Wish::Edit(_) => (in_force, nodes_rest),
+            Wish::Rollback { .. } => (running.clone(), None),
+        };
+        let format = policy::format_in_use(&*running, &stored);
+        let mut steps = in_force.steps_to(&*wanted.plan, format).context(UNCHANGED)?;
+        // Beside a busy portal, an edit that has to store two versions in a row would never succeed.
+        let only_waits = matches!((wish, &steps[..]), (Wish::Edit(_), [first, _]) if first.settings == running.policy().settings);
+        if only_waits {
+            steps[1].version = steps[0].version;
+            steps.remove(0);
+        }
+        let last = steps.last().expect("there is always one");
+        let new_copies = last.copies().filter(|&copies| Some(copies) > running.policy().copies());
+        let of_file = std::mem::replace(&mut wanted.plan, running.with_policy(last)?);
+        wanted.check_fixed_settings(&spec)?;
+        policy::check_format(&*wanted.plan, &stored).context(UNCHANGED)?;
+        wanted.check_pool(&stored.registrations).context(UNCHANGED)?;
+        wanted.check_routes_of(&stored.registrations, &*running).context(UNCHANGED)?;
 
-            let changes = policy::changes(running.policy(), last);
-            let on_trial = running.policy().trial();
-            let ended_trial = on_trial.filter(|it| matches!(wish, Wish::Rollback { to } if to <= it.back_to));
-            let must_store = must_replace
-                || !changes.is_empty()
-                || self.rejudge && !running.policy().rejudge
-                || ended_trial.is_some()
-                || on_trial.and(self.confirm_within).is_some();
-            changes.iter().for_each(|line| say!("{line}"));
-            fact("changes", &changes);
-            fact("version", base);
-            for line in policy::changes_beside_policy(&*config.plan, &*of_file, [running.policy(), last])? {
-                complain(format!(
-                    "warning: this is not applied, and takes an edit and a restart of each node: {line}"
-                ));
+        let changes = policy::changes(running.policy(), last);
+        let on_trial = running.policy().trial();
+        let ended_trial = on_trial.filter(|it| matches!(wish, Wish::Rollback { to } if to <= it.back_to));
+        let must_store = must_replace
+            || !changes.is_empty()
+            || self.rejudge && !running.policy().rejudge
+            || ended_trial.is_some()
+            || on_trial.and(self.confirm_within).is_some();
+        changes.iter().for_each(|line| say!("{line}"));
+        fact("changes", &changes);
+        fact("version", base);
+        for line in policy::changes_beside_policy(&*config.plan, &*of_file, [running.policy(), last])? {
+            complain(format!(
+                "warning: this is not applied, and takes an edit and a restart of each node: {line}"
+            ));
+        }
+        wanted.plan.warnings().iter().for_each(|warning| complain(format!("warning: {warning}")));
+        // To store the rest that the nodes go by anyway undoes nobody's change.
+        if !policy::changes(in_force.policy(), last).is_empty()
+            && wish != (Wish::File { force: true })
+            && let Some(why) =
+                base::refusal(&client, &wanted.source, base, running.policy(), stored.sources.as_ref()).await
+        {
+            match self.consent.dry_run {
+                true => say!("This would be refused: {why}."),
+                false => bail!("nothing was changed: {why}"),
             }
-            wanted.plan.warnings().iter().for_each(|warning| complain(format!("warning: {warning}")));
-            // To store the rest that the nodes go by anyway undoes nobody's change.
-            if !policy::changes(in_force.policy(), last).is_empty()
-                && wish != (Wish::File { force: true })
-                && let Some(why) = base::refusal(&client, &wanted.source, base, stored.sources.as_ref()).await
-            {
-                match self.consent.dry_run {
-                    true => say!("This would be refused: {why}."),
-                    false => bail!("nothing was changed: {why}"),
-                }
+        }
+        if !changes.is_empty() {
+            capacity::check(&client.statuses().await, &stored, &*running, &wanted).context(UNCHANGED)?;
+        }
+        let trial = match self.confirm_within.filter(|_| must_store) {
+            Some(_) if must_replace => {
+                bail!("nothing was changed: etcd has no policy to return to; leave out --confirm-within")
             }
-            if !changes.is_empty() {
-                capacity::check(&client.statuses().await, &stored, &*running, &wanted).context(UNCHANGED)?;
+            Some(seconds) => {
+                Some(trial::prepare(&etcd, config, &*running, &*wanted.plan, format, seconds).await?)
             }
-            let trial = match self.confirm_within.filter(|_| must_store) {
-                Some(_) if must_replace => {
-                    bail!("nothing was changed: etcd has no policy to return to; leave out --confirm-within")
-                }
-                Some(seconds) => {
-                    Some(trial::prepare(&etcd, config, &*running, &*wanted.plan, seconds).await?)
-                }
-                None => None,
+            None => None,
+        };
+        if let Some(pending) = trial::pending(running.policy()).filter(|_| ended_trial.is_none()) {
+            // What an edit asks for may be there only until the trial is undone.
+            let is_idle = !must_store && !matches!(wish, Wish::Edit(_));
+            ensure!(
+                is_idle || must_replace || trial.is_some() || self.consent.dry_run,
+                "nothing was changed: {pending} first, or add --confirm-within to have this undone with it"
+            );
+            say!("Note: {pending}.");
+        }
+        let version = if must_store { last.version } else { running.policy().version };
+        // What an earlier run owes is done by its own rules. With `--rejudge`, this run's take their place.
+        let rejudge = self.rejudge || owed.is_some() && changes.is_empty();
+        if let Some(owed) = owed.filter(|_| !self.rejudge) {
+            say!(
+                "`keel apply --rejudge` has not finished ending the flows that version {owed} forbids. This will."
+            );
+        }
+        if !must_store {
+            self.confirm_stored(&client, version, running.policy_words(), wish).await?;
+        }
+        if !must_store && !self.consent.dry_run {
+            base::note(&etcd, config, &wanted.source, version, stored.sources.as_ref()).await?;
+        }
+        if rejudge && !self.consent.yes {
+            let forbidden =
+                wanted.plan.chooser(&Selection { forbidden: true, ..Selection::default() }, false);
+            let forbidden = forbidden.context("this function cannot judge its flows again")?;
+            records::show_count(&client, |_| true, &Selection::default(), &*wanted.plan, forbidden).await;
+        }
+        if self.consent.dry_run {
+            return Ok(());
+        }
+        let new_copies = match must_store {
+            true => new_copies,
+            false => copies_added_by(&etcd, config, &*running).await,
+        };
+        if !must_store && !rejudge {
+            return capacity::wait_until_done(&client, new_copies).await;
+        }
+        if !self.rejudge {
+            let keeps_flows = match wish {
+                Wish::File { .. } | Wish::Edit(_) => running.check_keeps_flows(&*wanted.plan),
+                Wish::Rollback { .. } => running.check_return_keeps_flows(&*wanted.plan),
             };
-            if let Some(pending) = trial::pending(running.policy()).filter(|_| ended_trial.is_none()) {
-                ensure!(
-                    !must_store || must_replace || trial.is_some() || self.consent.dry_run,
-                    "nothing was changed: {pending} first, or add --confirm-within to have this undone with it"
-                );
-                say!("Note: {pending}.");
-            }
-            let version = if must_store { last.version } else { running.policy().version };
-            // What an earlier run owes is done by its own rules. With `--rejudge`, this run's take their place.
-            let rejudge = self.rejudge || owed.is_some() && changes.is_empty();
-            if let Some(owed) = owed.filter(|_| !self.rejudge) {
-                say!(
-                    "`keel apply --rejudge` has not finished ending the flows that version {owed} forbids. This will."
-                );
-            }
-            if !must_store {
-                self.confirm_stored(&client, version, running.policy_words()).await?;
-            }
-            if !must_store && !self.consent.dry_run {
-                base::note(&etcd, config, &wanted.source, version, stored.sources.as_ref()).await?;
-            }
-            if rejudge && !self.consent.yes {
-                let forbidden =
-                    wanted.plan.chooser(&Selection { forbidden: true, ..Selection::default() }, false);
-                let forbidden = forbidden.context("this function cannot judge its flows again")?;
-                records::show_count(&client, |_| true, &Selection::default(), &*wanted.plan, forbidden).await;
-            }
-            if self.consent.dry_run {
-                return Ok(());
-            }
-            let new_copies = match must_store {
-                true => new_copies,
-                false => copies_added_by(&etcd, config, &*running).await,
+            keeps_flows.context(UNCHANGED)?;
+        }
+        self.consent.ask()?;
+        client.record_command().await;
+        if let Some(owed) = owed.filter(|_| !rejudge) {
+            let ended = finish_rejudge(&client, &etcd, config, owed).await.context(
+                "nothing was changed; add --rejudge to have the new rules say which flows are ended instead",
+            )?;
+            say!("{ended} flows were ended for version {owed}.");
+        }
+        let adds_work = !must_store
+            || new_copies.is_some()
+            || (running.table_size(), running.needs()) != (wanted.plan.table_size(), wanted.plan.needs());
+        let mut old = Predecessor { text: stored.policy, version: (!must_replace).then_some(base) };
+        let origin = Origin::after(running.policy(), user_name(), wish.action(&wanted));
+        let former_rest = nodes_rest.or(origin.former_rest);
+        let origin = Origin { comment: self.comment.clone(), former_rest, ..origin };
+        if let (Wish::Rollback { to }, true) = (wish, must_store) {
+            etcd.note_begun(to).await.with_context(|| config.etcd_unreachable())?;
+        }
+        if only_waits {
+            roll_out(&client, base)
+                .await
+                .context("the nodes are still to learn the last change, so this was not made")?;
+        }
+        let mut is_superseded = false;
+        for step in steps.iter_mut().filter(|_| must_store) {
+            // A step before the last has the old rules, so it owes what they owe, and is on trial if they are.
+            step.rejudge = rejudge && (step.version == version || owed.is_some());
+            let sources = base::only(&wanted.source, step.version);
+            let is_step = step.version != version;
+            let trial = trial.or(ended_trial.filter(|_| is_step));
+            step.origin = Some(Origin { is_step, trial, ..origin.clone() });
+            let is_in_force = async {
+                old.replace(&client, &etcd, config, Author::Command, step, &sources).await?;
+                wish.see_into_force(&client, step.version).await
             };
-            if !must_store && !rejudge {
-                return capacity::wait_until_done(&client, new_copies).await;
+            is_superseded = is_in_force.await.with_context(|| match step.version == version {
+                true if rejudge => "no flow was ended yet",
+                true => NOT_FINISHED,
+                false => "the nodes are still to learn the new addresses, so the rest was not changed",
+            })?;
+            // The next step may need the room.
+            if step.version != version && adds_work {
+                capacity::wait_until_done(&client, None).await.context("the rest was not changed")?;
             }
-            if !self.rejudge {
-                let keeps_flows = match wish {
-                    Wish::File { .. } | Wish::Edit(_) => running.check_keeps_flows(&*wanted.plan),
-                    Wish::Rollback { .. } => running.check_return_keeps_flows(&*wanted.plan),
-                };
-                keeps_flows.context(UNCHANGED)?;
-            }
-            self.consent.ask()?;
-            client.record_command().await;
-            if let Some(owed) = owed.filter(|_| !rejudge) {
-                let ended = finish_rejudge(&client, &etcd, config, owed).await.context(
-                    "nothing was changed; add --rejudge to have the new rules say which flows are ended instead",
-                )?;
-                say!("{ended} flows were ended for version {owed}.");
-            }
-            let adds_work = !must_store
-                || new_copies.is_some()
-                || (running.table_size(), running.needs()) != (wanted.plan.table_size(), wanted.plan.needs());
-            let mut old = Predecessor { text: stored.policy, version: (!must_replace).then_some(base) };
-            let origin = Origin::after(running.policy(), user_name(), wish.action(&wanted));
-            let former_rest = nodes_rest.or(origin.former_rest);
-            let origin = Origin { comment: self.comment.clone(), former_rest, ..origin };
-            if let (Wish::Rollback { to }, true) = (wish, must_store) {
-                etcd.note_begun(to).await.with_context(|| config.etcd_unreachable())?;
-            }
-            for step in steps.iter_mut().filter(|_| must_store) {
-                // A step before the last has the old rules, so it owes what they owe, and is on trial if they are.
-                step.rejudge = rejudge && (step.version == version || owed.is_some());
-                let sources = base::only(&wanted.source, step.version);
-                let is_step = step.version != version;
-                let trial = trial.or(ended_trial.filter(|_| is_step));
-                step.origin = Some(Origin { is_step, trial, ..origin.clone() });
-                let is_in_force = async {
-                    old.replace(&client, &etcd, config, Author::Command, step, &sources).await?;
-                    wait_until_in_force(&client, step.version).await
-                };
-                is_in_force.await.with_context(|| match step.version == version {
-                    true if rejudge => "no flow was ended yet",
-                    true => NOT_FINISHED,
-                    false => "the nodes are still to learn the new addresses, so the rest was not changed",
-                })?;
-                // The next step may need the room.
-                if step.version != version && adds_work {
-                    capacity::wait_until_done(&client, None).await.context("the rest was not changed")?;
-                }
-            }
-            if must_store {
-                say!(
-                    "Version {version} is in force. Nodes that start later take it in place of their own files'."
-                );
-            }
-            if let Some(trial) = trial {
-                say!(
-                    "Run `keel policy confirm` within {} s, or the nodes will return to the settings of version {}.",
-                    trial.seconds,
-                    trial.back_to
-                );
-            }
-            if rejudge {
-                let ended = records::kill(
-                    &client,
-                    |_| true,
-                    &Selection { forbidden: true, policy: version, ..Selection::default() },
-                )
-                .await?;
-                say!("{ended} flows were ended.");
-                etcd.note_rejudged(version).await.with_context(|| config.etcd_unreachable())?;
-            }
-            if adds_work {
-                capacity::wait_until_done(&client, new_copies).await.context(NOT_FINISHED)?;
-                say!("The change is finished.");
-            }
-            Ok(())
-        })
+        }
+        if must_store {
+            say!(
+                "Version {version} is in force. Nodes that start later take it in place of their own files'."
+            );
+        }
+        if let Some(trial) = trial {
+            say!(
+                "Run `keel policy confirm` within {} s, or the nodes will return to the settings of version {}.",
+                trial.seconds,
+                trial.back_to
+            );
+        }
+        // Whoever stored the next version has first ended these flows, or has taken that over.
+        if rejudge && !is_superseded {
+            let ended = records::kill(
+                &client,
+                |_| true,
+                &Selection { forbidden: true, policy: version, ..Selection::default() },
+            )
+            .await?;
+            say!("{ended} flows were ended.");
+            etcd.note_rejudged(version).await.with_context(|| config.etcd_unreachable())?;
+        }
+        if adds_work {
+            capacity::wait_until_done(&client, new_copies).await.context(NOT_FINISHED)?;
+            say!("The change is finished.");
+        }
+        Ok(())
     }
 
     /// For a file that changes nothing. An earlier run may have stored it, and then failed or been interrupted.
-    async fn confirm_stored(&self, client: &Client, version: u64, contents: &str) -> Result<()> {
+    async fn confirm_stored(
+        &self,
+        client: &Client,
+        version: u64,
+        contents: &str,
+        wish: Wish<'_>,
+    ) -> Result<()> {
         if !self.consent.dry_run {
-            wait_until_in_force(client, version).await?;
+            wish.see_into_force(client, version).await?;
         } else if let Some(lag) = client.lag(&mut Rollout::new(version)).await {
             say!("This is stored already, as version {version}, but {lag}.");
             return Ok(());
@@ -324,6 +322,14 @@ impl Change {
 }
 
 impl Wish<'_> {
+    /// Returns whether another version has followed. An edit has then been made, and must not be made again: that would undo
+    /// whatever the other did about the same item.
+    async fn see_into_force(self, client: &Client, version: u64) -> Result<bool> {
+        let is_superseded = roll_out(client, version).await?.is_superseded();
+        ensure!(!is_superseded || matches!(self, Self::Edit(_)), OVERTAKEN);
+        Ok(is_superseded)
+    }
+
     /// What the history says of it.
     fn action(self, wanted: &Config) -> String {
         match (self, &wanted.source.file) {
@@ -347,73 +353,4 @@ async fn copies_added_by(etcd: &Etcd, config: &Config, running: &dyn Plan) -> Op
     let before =
         versions::numbered(etcd, config, running, running.policy().version.checked_sub(1)?).await.ok()?;
     running.policy().copies().filter(|&copies| Some(copies) > before.policy().copies())
-}
-
-/// The plan to start from, and whether etcd's policy must be replaced even if that does not change.
-async fn running_plan(
-    client: &Client,
-    config: &Config,
-    wanted: &Config,
-    stored: &Contents,
-    spec: &ClusterSpec,
-) -> Result<(Arc<dyn Plan>, bool)> {
-    let known = client.plan(wanted).await;
-    let in_etcd = stored.policy.as_deref().map(|text| match &known {
-        Ok(known) => policy::successor(&**known, text),
-        Err(_) => policy::first(&*wanted.plan, text, Some(spec)),
-    });
-    let in_etcd = in_etcd.map(|plan| config.check_stored_pool(plan?, &stored.registrations));
-    match in_etcd.transpose() {
-        Ok(in_etcd) => {
-            let known = known?;
-            let running = in_etcd.unwrap_or_else(|| known.clone());
-            ensure!(running.policy().version >= known.policy().version, RESTORE_FIRST);
-            return Ok((running, false));
-        }
-        Err(damage) => say!("What etcd holds will be replaced, since {damage:#}."),
-    }
-    let mut recall = Recall::default();
-    recall.ask(config, &addresses_to_ask(config, stored), RECALL_PATIENCE).await;
-    let Some((version, text)) = recall.newest_policy() else {
-        say!(
-            "No node answers, so the file cannot be compared with the policy that was in force. Make sure that none is forwarding."
-        );
-        return Ok((policy::of_spec(&*wanted.plan, spec)?, true));
-    };
-    say!("The nodes go by version {version}. Any changes from that follow.");
-    Ok((policy::plan(&*wanted.plan, text.as_bytes())?, true))
-}
-
-/// Shards open no flow by an earlier version than their entries ask for. If etcd and every node have lost that version, the next must
-/// still be later. It must also be later than any that a silent node may have, if the last one stored `is_unknown`: that node would take
-/// its own for the same, or for a newer one. Returns `running` under the number to go on from, and whether that is not its own.
-async fn numbered_above_all(
-    client: &Client,
-    running: Arc<dyn Plan>,
-    stored: &Contents,
-    is_unknown: bool,
-) -> Result<(Arc<dyn Plan>, bool)> {
-    let (summary, mut policy) = (client.summary().await, running.policy().clone());
-    ensure!(summary.nodes.iter().all(|node| node.policy <= policy.version), RESTORE_FIRST);
-    let required = stored.entries.iter().map(|(_, entry)| entry.policy).fold(summary.newest_policy, u64::max);
-    if required > policy.version {
-        say!(
-            "The shards ask for version {required}, which neither etcd nor any node that answers has. It will be replaced."
-        );
-        policy.version = required;
-    }
-    // The policy's key may have been put back, or damaged once more. The note that was stored with it may be nonsense too.
-    let noted = stored.applied.map_or(0, |it| it.version);
-    let noted = if noted.saturating_sub(policy.version) < policy::LONGEST_JUMP / 2 { noted } else { 0 };
-    if (is_unknown || noted > policy.version) && summary.nodes.iter().any(|node| !node.answered()) {
-        say!(
-            "A node that does not answer may have a later version, so {VERSIONS_SKIPPED} numbers are left out."
-        );
-        policy.version = policy.version.max(noted).saturating_add(VERSIONS_SKIPPED);
-    }
-    if policy.version == running.policy().version {
-        return Ok((running, false));
-    }
-    policy::check_version(running.policy(), &policy)?;
-    Ok((running.with_policy(&policy)?, true))
 }

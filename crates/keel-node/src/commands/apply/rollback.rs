@@ -5,8 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use keel_etcd::Etcd;
 
-use super::store::unfinished;
+use super::outset::{Damage, Outset};
+use super::store::{OVERTAKEN, unfinished};
 use super::{Change, Wish, trial};
+use crate::admin::Client;
 use crate::commands::versions;
 use crate::config::{Config, policy};
 use crate::function::{Plan, Policy};
@@ -18,7 +20,11 @@ const ACTION: &str = "rollback to version ";
 /// Runs the command.
 pub(crate) fn run(config: &Config, named: Option<u64>, change: &Change) -> Result<()> {
     let (to, wanted) = block_on(target(config, named, change))?;
-    change.make(config, wanted, Wish::Rollback { to })?;
+    block_on(async {
+        let outset = Outset::find(config, &wanted, Damage::Fails).await?;
+        ensure!(wanted.source.based_on == Some(outset.base), OVERTAKEN);
+        change.make(config, outset, wanted, Wish::Rollback { to }).await
+    })?;
     if change.consent.dry_run {
         return Ok(());
     }
@@ -34,10 +40,10 @@ pub(super) fn action(to: u64) -> String {
     format!("{ACTION}{to}")
 }
 
-/// The version to return to, and its settings as a file that is based on the policy in force.
+/// The version to return to, and its settings as the wish to follow the policy in force.
 async fn target(config: &Config, named: Option<u64>, change: &Change) -> Result<(u64, Config)> {
     let etcd = config.etcd().await?;
-    let (_, newest) = versions::stored(&etcd, config).await?;
+    let (_, newest) = versions::current(&Client::find(config).await?, &etcd, config).await?;
     let back_to = newest.policy().trial().map(|trial| trial.back_to);
     // Without --confirm-within, this is not the command that put a rollback on trial, but is to undo that.
     let is_same = |&to: &u64| change.confirm_within.is_some() || back_to.is_none_or(|back_to| to <= back_to);
@@ -56,9 +62,7 @@ async fn target(config: &Config, named: Option<u64>, change: &Change) -> Result<
         );
         say!("The trial is undone with this file's rest of ports, since {loss}.");
     }
-    let mut wanted = versions::as_config(config, &*old)?;
-    wanted.source.based_on = Some(newest.policy().version);
-    Ok((old.policy().version, wanted))
+    Ok((old.policy().version, config.wanting(versions::afresh(&*old)?, newest.policy().version)))
 }
 
 fn finishing(to: u64) -> u64 {

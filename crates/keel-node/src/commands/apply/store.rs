@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use keel_etcd::{Applied, Etcd, Sources};
+use anyhow::{Context, Result, bail, ensure};
+use keel_etcd::{Applied, Etcd, Sources, Succeeded, Succession};
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{Client, Rollout};
@@ -50,13 +50,22 @@ impl Predecessor {
             Author::Command => client.record_command().await,
             Author::Node(Origin { by, action, .. }) => client.record_action(by, action).await,
         }
-        if let Some((version, text)) = self.version.zip(self.text.as_ref()) {
-            let spared = new.trial().map(|trial| trial.back_to);
-            etcd.archive_policy(version, text, spared).await.with_context(|| config.etcd_unreachable())?;
+        let text = policy::text(new);
+        let succession = Succession {
+            old: self.text.as_deref(),
+            old_version: self.version,
+            spared: new.trial().map(|trial| trial.back_to),
+            new: text.as_bytes(),
+            note: Applied { version: new.version, owes_rejudge: new.rejudge },
+            sources,
+        };
+        match etcd.apply_policy(&succession).await.with_context(|| config.etcd_unreachable())? {
+            Succeeded::Yes => {}
+            Succeeded::No => bail!(OVERTAKEN),
+            Succeeded::Unknown => bail!(
+                "etcd did not say whether it stored this change, and the policy has changed since; see `keel policy history`"
+            ),
         }
-        let (note, text) = (Applied { version: new.version, owes_rejudge: new.rejudge }, policy::text(new));
-        let is_stored = etcd.apply_policy(self.text.as_deref(), text.as_bytes(), note, sources).await;
-        ensure!(is_stored.with_context(|| config.etcd_unreachable())?, OVERTAKEN);
         fact("version", new.version);
         *self = Self { text: Some(text.into()), version: Some(new.version) };
         Ok(())
@@ -89,8 +98,14 @@ pub(crate) async fn finish_rejudge(
     Ok(ended)
 }
 
-/// Once this has succeeded, no flow opens by an earlier version, whatever becomes of the nodes that did not answer (rule 17).
+/// The same as [`roll_out`], for a command that has failed if another version follows at once.
 pub(super) async fn wait_until_in_force(client: &Client, version: u64) -> Result<()> {
+    ensure!(!roll_out(client, version).await?.is_superseded(), OVERTAKEN);
+    Ok(())
+}
+
+/// Once this has succeeded, no flow opens by an earlier version, whatever becomes of the nodes that did not answer (rule 17).
+pub(super) async fn roll_out(client: &Client, version: u64) -> Result<Rollout> {
     let (mut rollout, mut fewest, mut advanced_at) = (Rollout::new(version), usize::MAX, Instant::now());
     while let Some(lag) = client.lag(&mut rollout).await {
         if lag.shards < fewest {
@@ -102,8 +117,7 @@ pub(super) async fn wait_until_in_force(client: &Client, version: u64) -> Result
         );
         sleep(LOOK_EVERY).await;
     }
-    ensure!(!rollout.is_superseded(), OVERTAKEN);
-    Ok(())
+    Ok(rollout)
 }
 
 /// Another run may have come in since this one's change. This step has its rules, and so takes over what it owes.

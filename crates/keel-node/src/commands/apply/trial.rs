@@ -3,9 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use jiff::SignedDuration;
 use keel_etcd::{Etcd, Sources};
+use keel_state::Format;
 
 use super::base;
-use super::store::{Author, Predecessor, following, unfinished, wait_until_in_force};
+use super::store::{Author, Predecessor, following, roll_out, unfinished, wait_until_in_force};
 use crate::admin::Client;
 use crate::commands::versions;
 use crate::config::{Config, policy};
@@ -39,25 +40,26 @@ pub(super) async fn prepare(
     config: &Config,
     running: &dyn Plan,
     next: &dyn Plan,
+    format: Format,
     seconds: u32,
 ) -> Result<Trial> {
     let back_to = running.policy().trial().map_or(running.policy().version, |trial| trial.back_to);
     let old = versions::numbered(etcd, config, running, back_to).await?;
-    way_back(config, next, &*old)
+    way_back(next, &*old, format)
         .context("nothing was changed: leave out --confirm-within, since the nodes could not undo this")?;
     Ok(Trial { back_to, seconds })
 }
 
-fn way_back(config: &Config, from: &dyn Plan, old: &dyn Plan) -> Result<Vec<Policy>> {
-    let old = versions::as_config(config, old)?;
-    ensure!(from.check_return_keeps_flows(&*old.plan).is_ok(), "that would end flows");
-    from.steps_to(&*old.plan)
+fn way_back(from: &dyn Plan, old: &dyn Plan, format: Format) -> Result<Vec<Policy>> {
+    let old = versions::afresh(old)?;
+    ensure!(from.check_return_keeps_flows(&*old).is_ok(), "that would end flows");
+    from.steps_to(&*old, format)
 }
 
 /// Runs `keel policy confirm`.
 pub(crate) async fn confirm(config: &Config) -> Result<()> {
     let (etcd, client) = (config.etcd().await?, Client::find(config).await?);
-    let (stored, plan) = versions::stored(&etcd, config).await?;
+    let (stored, plan) = versions::current(&client, &etcd, config).await?;
     let running = plan.policy();
     let (tried, version) = match unfinished(&etcd, config, running, confirmation).await? {
         Some(tried) => (tried, running.version),
@@ -74,7 +76,7 @@ pub(crate) async fn confirm(config: &Config) -> Result<()> {
         }
     };
     say!("The change is confirmed, as version {version}.");
-    wait_until_in_force(&client, version).await?;
+    roll_out(&client, version).await?;
     etcd.note_finished(tried).await.with_context(|| config.etcd_unreachable())
 }
 
@@ -108,9 +110,10 @@ pub(crate) async fn undo(client: &Client, etcd: &Etcd, config: &Config, version:
     };
     let origin = Origin::after(plan.policy(), format!("node {}", config.node.name), undoing(back_to));
     let rejudge = policy::owes_rejudge(plan.policy(), stored.applied);
+    let format = policy::format_in_use(&*plan, &stored);
     let mut old = Predecessor { text: stored.policy, version: Some(version) };
     let wanted = versions::numbered(etcd, config, &*plan, back_to).await?;
-    let mut steps = way_back(config, &*plan, &*wanted)?.into_iter().peekable();
+    let mut steps = way_back(&*plan, &*wanted, format)?.into_iter().peekable();
     while let Some(step) = steps.next() {
         // If this node fails between two steps, another goes on.
         let trial = steps.peek().map(|_| Trial { back_to, seconds: 0 });

@@ -226,7 +226,7 @@ impl Page {
             (
                 "file_differs",
                 "Whether this node's file has another policy than the one in force.",
-                u8::from(status.file.differs).into(),
+                u8::from(status.file.differs || status.file.is_placed_otherwise).into(),
             ),
             (
                 "load_after_failure_ratio",

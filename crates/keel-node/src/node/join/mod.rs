@@ -14,7 +14,9 @@ use tracing::{error, warn};
 
 pub(super) use self::migration::wait_for_migration;
 use crate::admin::{Recall, addresses_to_ask};
+use crate::config::routes::check_routes;
 use crate::config::{Config, policy};
+use crate::function::{Plan, Trial};
 use crate::last_run;
 use crate::process::calendar_ms;
 
@@ -36,13 +38,14 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
             continue;
         }
         let Some(text) = &stored.policy else {
-            let first = config.plan.policy_to_found(stored.spec.as_ref().map(|spec| &spec.settings));
+            let format = policy::format_in_use(&*config.plan, &stored);
+            let first = config.plan.policy_to_found(stored.spec.as_ref().map(|spec| &spec.settings), format);
             if first != *config.plan.policy() {
                 config.plan = config.plan.with_policy(&first)?;
             }
             policy::check_format(&*config.plan, &stored)?;
             if stored.registrations.is_empty() {
-                config.plan.check_new().context("this file cannot found a cluster")?;
+                config.plan.check_founding().context("this file cannot found a cluster")?;
             }
             found_cluster(config, etcd).await?;
             continue;
@@ -89,10 +92,25 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
         );
     }
     config.plan = plan;
-    config
-        .check_routes()
-        .and_then(|()| config.plan.check_needs())
-        .context("this node cannot serve the cluster's policy")
+    check_serves(config, &*config.plan).context("this node cannot serve the cluster's policy")?;
+    check_way_back(config, etcd).await
+}
+
+fn check_serves(config: &Config, plan: &dyn Plan) -> Result<()> {
+    check_routes(&config.wire.inside_routes(), plan).and_then(|()| plan.check_needs())
+}
+
+/// A node that could not follow when a trial is undone would open no flow from then on.
+async fn check_way_back(config: &Config, etcd: &Etcd) -> Result<()> {
+    let Some(Trial { back_to, .. }) = config.plan.policy().trial() else { return Ok(()) };
+    let text = persist(config, etcd, async || etcd.archived_policy(back_to).await).await?;
+    let old = text.and_then(|text| policy::plan(&*config.plan, &text).ok());
+    old.iter().try_for_each(|old| check_serves(config, &**old)).with_context(|| {
+        format!(
+            "until you run `keel policy confirm`, the cluster may return to version {back_to} of its policy, which this node \
+             cannot serve"
+        )
+    })
 }
 
 /// Stores this file's fixed settings and policy as the cluster's, unless another node is quicker.

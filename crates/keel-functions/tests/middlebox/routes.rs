@@ -1,0 +1,103 @@
+//! What is announced to the outside routers, which may import only the prefixes that the operator wrote.
+
+use keel_functions::{Plan, Policy};
+use keel_state::Format;
+
+use crate::rig::settings;
+
+const POOL: &str = "nat.pool = ['198.18.0.0/24']\n";
+
+fn founded(file: &str) -> Plan {
+    Plan::new(settings(file), 4).unwrap()
+}
+
+fn steps(running: &Plan, file: &str) -> Vec<Plan> {
+    let steps = Policy::steps(running, &founded(file)).unwrap();
+    steps.iter().map(|step| running.with_policy(step).unwrap()).collect()
+}
+
+fn applied(running: &Plan, file: &str) -> Plan {
+    steps(running, file).pop().unwrap()
+}
+
+fn released(running: &Plan, vacated: &str) -> Plan {
+    running.with_policy(&Policy::releasing(running, &[vacated.parse().unwrap()])).unwrap()
+}
+
+fn routes(plan: &Plan) -> String {
+    Vec::from_iter(plan.outside_routes().iter().map(ToString::to_string)).join(" ")
+}
+
+#[test]
+fn an_excluded_address_stays_the_clusters_and_in_its_pools_route() {
+    let excluding = format!("{POOL}nat.exclude = ['198.18.0.63']");
+    let plan = released(&applied(&founded(POOL), &excluding), "198.18.0.63");
+    assert!(plan.draining().is_empty() && plan.is_in_pool([198, 18, 0, 63].into()));
+    for plan in [founded(&excluding), applied(&plan, &excluding), plan] {
+        assert_eq!(routes(&plan), "198.18.0.0/24");
+    }
+}
+
+#[test]
+fn an_excluded_address_that_an_earlier_release_let_go_comes_back() {
+    let excluding = format!("{POOL}nat.exclude = ['198.18.0.63']");
+    let plan = applied(&founded(POOL), &excluding);
+    let stored = serde_json::to_string(plan.policy())
+        .unwrap()
+        .replace(r#""released":[]"#, r#""released":["198.18.0.63"]"#);
+    let plan = plan.with_policy(&serde_json::from_str(&stored).unwrap()).unwrap();
+    assert_eq!((routes(&plan).as_str(), plan.is_in_pool([198, 18, 0, 63].into())), ("198.18.0.0/24", false));
+    assert!(applied(&plan, &excluding).is_in_pool([198, 18, 0, 63].into()));
+}
+
+#[test]
+fn neighbours_are_announced_as_they_were_written_from_the_first_step_on() {
+    let three = "nat.pool = ['198.18.0.0/24', '198.18.2.0/24', '198.18.3.0/24']";
+    let steps = steps(&founded(POOL), three);
+    assert_eq!(steps.len(), 2);
+    for plan in steps.iter().chain([&founded(three), &Plan::new(steps[1].settings(), 4).unwrap()]) {
+        assert_eq!(routes(plan), "198.18.0.0/24 198.18.2.0/24 198.18.3.0/24");
+    }
+}
+
+#[test]
+fn a_route_outlasts_any_change_until_the_last_of_its_retired_addresses_is_released() {
+    let plan = applied(&founded(POOL), "nat.pool = ['198.18.0.0/24', '198.18.2.0/23']");
+    let split = "nat.pool = ['198.18.0.0/24', '198.18.2.0/24']\nnat.pools = [{ name = 'b', addresses = ['198.18.3.0/24'] }]";
+    let plan = applied(&plan, split);
+    assert_eq!(routes(&plan), "198.18.0.0/24 198.18.2.0/23 198.18.2.0/24 198.18.3.0/24");
+    let plan = released(&applied(&plan, "nat.pool = ['198.18.2.0/24']"), "198.18.0.0-198.18.3.9");
+    assert_eq!(routes(&plan), "198.18.2.0/23 198.18.2.0/24 198.18.3.0/24");
+    let plan = released(&plan, "198.18.3.0/24");
+    assert_eq!(routes(&plan), "198.18.2.0/24");
+    assert!(!serde_json::to_string(plan.policy()).unwrap().contains("former_routes"));
+}
+
+#[test]
+fn without_former_routes_every_address_that_is_draining_is_still_announced() {
+    let plan = applied(
+        &applied(&founded(POOL), "nat.pool = ['198.18.0.0/24', '198.18.2.0/24']"),
+        "nat.pool = ['198.18.0.32-198.18.0.223']",
+    );
+    let plan = plan.with_policy(&plan.policy().clone().in_format(Format::of_runtime(16))).unwrap();
+    assert_eq!(
+        routes(&plan),
+        "198.18.0.0/24 198.18.0.32/27 198.18.0.64/26 198.18.0.128/26 198.18.0.192/27 198.18.2.0/24"
+    );
+}
+
+#[test]
+fn subscribers_that_are_not_translated_are_announced_for_as_long_as_they_are_subscribers() {
+    let public = "subscribers.prefixes = ['100.64.0.0/10', '203.0.113.0/24']\n";
+    let class =
+        "subscribers.classes = [{ name = 'public', prefixes = ['203.0.113.0/25'], translate = false }]";
+    let plan = applied(&founded(POOL), &format!("{POOL}{public}{class}"));
+    // Their open flows keep their own addresses.
+    let translated = applied(&plan, &format!("{POOL}{public}"));
+    assert_eq!([&plan, &translated].map(routes), ["198.18.0.0/24 203.0.113.0/25"; 2]);
+    assert_eq!(routes(&applied(&translated, POOL)), "198.18.0.0/24");
+
+    let firewall = |prefixes: &str| format!("nat.enabled = false\nsubscribers.prefixes = [{prefixes}]");
+    let plan = applied(&founded(&firewall("'203.0.113.0/25'")), &firewall("'203.0.113.0/24'"));
+    assert_eq!(routes(&plan), "203.0.113.0/24 203.0.113.0/25");
+}
