@@ -9,7 +9,7 @@ use keel_state::ShardId;
 
 use crate::{SubscriberId, SubscriberName};
 
-/// One drop in so many is looked at. It is prime, so that it does not keep step with a sender that takes turns.
+/// One drop in so many is looked at, on average. Any fixed stride would keep step with some sender that takes turns.
 const SAMPLE: u32 = 13;
 const SET_BITS: u32 = 10;
 const PLACES: usize = 4;
@@ -25,10 +25,19 @@ pub struct DropCounts {
     pub refused_callers: BTreeMap<(ShardId, SubscriberId), u64>,
 }
 
+impl DropCounts {
+    /// What a count [by address](Self::by_address) is at least, 39 times in 40: it less two standard deviations of the sampling.
+    pub fn at_least(estimate: u64) -> u64 {
+        estimate.saturating_sub(2 * (estimate * u64::from(SAMPLE)).isqrt())
+    }
+}
+
 /// The default one has no room, and so counts no address.
 #[derive(Default)]
 pub(crate) struct DropCounter {
     to_skip: u32,
+    /// The state of a linear congruential generator.
+    jitter: u32,
     /// A place whose count is 0 is free.
     sets: Box<[[(SubscriberName, u32); PLACES]]>,
     refused_callers: BTreeMap<(ShardId, SubscriberId), u64>,
@@ -42,8 +51,14 @@ impl DropCounter {
     /// Whether the next drop is to be noted.
     #[inline(always)]
     pub fn samples_next(&mut self) -> bool {
-        self.to_skip = self.to_skip.checked_sub(1).unwrap_or(SAMPLE - 1);
+        self.to_skip = self.to_skip.checked_sub(1).unwrap_or_else(|| self.draw_gap());
         self.to_skip == 0
+    }
+
+    #[inline(always)]
+    fn draw_gap(&mut self) -> u32 {
+        self.jitter = self.jitter.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+        ((self.jitter >> 16) * (2 * SAMPLE - 1)) >> 16
     }
 
     pub fn note(&mut self, address: SubscriberName) {
@@ -93,13 +108,34 @@ mod tests {
     fn a_flood_stands_out_among_a_million_other_addresses() {
         let mut counts = count((1..=1_000_000).map(|number| if number % 20 == 0 { 7 } else { number << 4 }));
         let flooded = counts.remove(&Ipv4Addr::from_bits(7).into()).unwrap();
-        assert!((49_000..=50_010).contains(&flooded), "{flooded}");
+        assert!(is_about(flooded, 50_000), "{flooded}");
         assert!(counts.values().all(|&it| it == u64::from(SAMPLE)));
     }
 
     #[test]
     fn a_flood_at_a_whole_prefix_is_counted_for_each_address() {
         let counts = count((0..1024 * 1300).map(|number| 0xc612_0000 + number % 1024));
-        assert!(counts.len() == 1024 && counts.values().all(|&it| it == 1300), "{counts:?}");
+        assert!(counts.len() == 1024 && counts.values().all(|&it| is_about(it, 1300)), "{counts:?}");
+        assert!(counts.values().sum::<u64>().abs_diff(1024 * 1300) < 13_000);
+    }
+
+    #[test]
+    fn no_sweep_keeps_step_with_the_sampling() {
+        for addresses in 2..200 {
+            let counts = count((0..addresses * 1300).map(|number| 0xc612_0000 + number % addresses));
+            assert!(counts.values().all(|&it| is_about(it, 1300)), "{addresses}: {counts:?}");
+        }
+    }
+
+    #[test]
+    fn a_count_is_hardly_ever_taken_for_more_than_it_is() {
+        let counts = count((0..1000 * 500).map(|number| 0xc612_0000 + number % 1000));
+        let too_high = counts.values().filter(|&&it| DropCounts::at_least(it) > 500).count();
+        assert!(too_high < 25, "{too_high} of 1000");
+    }
+
+    /// Within five standard deviations of the sampling.
+    fn is_about(estimate: u64, truth: u64) -> bool {
+        estimate.abs_diff(truth) <= 5 * (truth * u64::from(SAMPLE)).isqrt()
     }
 }

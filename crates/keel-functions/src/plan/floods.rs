@@ -16,6 +16,28 @@ pub struct Credence(u64, Duration);
 impl Plan {
     /// Whether an address's subscribers can be moved off it, while some others are `avoided` already. If not, says why.
     pub fn check_may_avoid(&self, address: Ipv4Addr, avoided: &[Ipv4Addr]) -> Result<(), &'static str> {
+        // So a flood at every address cannot crowd all subscribers onto a few.
+        match self.left_without(address, avoided)? {
+            [left, all] if 2 * left >= all => Ok(()),
+            _ => Err("its shard would be left with under half of its addresses in that pool"),
+        }
+    }
+
+    /// Those of some addresses that are being avoided which this version cannot do without, each with the reason.
+    pub fn needed_among(&self, addresses: &[Ipv4Addr]) -> Vec<(Ipv4Addr, &'static str)> {
+        let (mut avoided, mut needed) = (Vec::new(), Vec::new());
+        for &address in addresses.iter().filter(|&&it| self.gives_out(it)) {
+            match self.left_without(address, &avoided) {
+                Ok([0, _]) => needed.push((address, "its shard has no other address left in that pool")),
+                Ok(_) => avoided.push(address),
+                Err(why) => needed.push((address, why)),
+            }
+        }
+        needed
+    }
+
+    /// How many addresses its shard would have left in its pool, and how many it has; or what ties subscribers to it.
+    fn left_without(&self, address: Ipv4Addr, avoided: &[Ipv4Addr]) -> Result<[usize; 2], &'static str> {
         let given_out =
             self.nat.as_ref().zip(self.shard_of_external(address)).filter(|_| self.gives_out(address));
         let (nat, shard) = given_out.ok_or("it is not an address that a pool gives out")?;
@@ -33,19 +55,19 @@ impl Plan {
                 .flat_map(AddressRange::addresses)
                 .filter(|&it| nat.offers(nat.pools.of(address), it))
         };
-        // So a flood at every address cannot crowd all subscribers onto a few.
-        match 2 * alike().filter(|it| *it == address || avoided.contains(it)).count() <= alike().count() {
-            true => Ok(()),
-            false => Err("its shard would be left with under half of its addresses in that pool"),
-        }
+        Ok([alike().filter(|it| *it != address && !avoided.contains(it)).count(), alike().count()])
     }
 
-    /// The same version of the plan, in which no ports are given out on these addresses. Unlike those of `nat.exclude` they
-    /// are not retired, and so can never be released.
+    /// The same version of the plan, in which no ports are given out on these addresses, but for those that it
+    /// [needs](Self::needed_among). Unlike those of `nat.exclude` they are not retired.
     pub fn avoiding(&self, addresses: &[Ipv4Addr]) -> Result<Self, SettingsError> {
-        let mut policy = self.policy().clone();
-        let given_out = Vec::from_iter(addresses.iter().copied().filter(|&it| self.gives_out(it)));
-        policy.nat.exclude.extend(AddressRange::runs(&given_out));
+        let (mut policy, needed) = (self.policy().clone(), self.needed_among(addresses));
+        let is_spare =
+            |address: &Ipv4Addr| self.gives_out(*address) && needed.iter().all(|it| it.0 != *address);
+        policy
+            .nat
+            .exclude
+            .extend(AddressRange::runs(&Vec::from_iter(addresses.iter().copied().filter(is_spare))));
         self.with_policy(&policy)
     }
 

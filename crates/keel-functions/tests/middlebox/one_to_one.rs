@@ -175,7 +175,27 @@ fn a_flood_moves_nobody_off_an_address_that_is_fixed() {
     let plan = Plan::new(settings(fixed), 1).unwrap();
     for (address, may) in [([198, 18, 0, 1], false), ([198, 18, 8, 1], false), ([198, 18, 0, 2], true)] {
         let address = address.into();
-        assert_eq!([plan.check_may_avoid(address, &[]).is_ok(), plan.avoiding(&[address]).is_ok()], [may; 2]);
+        assert_eq!(
+            [plan.check_may_avoid(address, &[]).is_ok(), plan.needed_among(&[address]).is_empty()],
+            [may; 2]
+        );
+    }
+}
+
+#[test]
+fn an_address_that_the_policy_comes_to_need_leaves_the_others_avoided() {
+    let [first, second, third, last] = [0, 1, 2, 3].map(|it| std::net::Ipv4Addr::new(198, 18, 0, it));
+    let forward =
+        "nat.forwards = [{ protocol = 'udp', external = '198.18.0.0:80', inside = '100.64.0.9:80' }]";
+    for (change, needed, left) in [
+        (forward, first, vec![first, last]),
+        ("nat.one_to_one = [{ external = '198.18.0.1', inside = '100.64.0.9' }]", second, vec![last]),
+        ("nat.exclude = ['198.18.0.3']", third, vec![third]),
+    ] {
+        let plan = Plan::new(settings(&format!("nat.pool = ['198.18.0.0/30']\n{change}")), 1).unwrap();
+        let avoided = [first, second, third];
+        assert_eq!(Vec::from_iter(plan.needed_among(&avoided).iter().map(|it| it.0)), [needed]);
+        assert_eq!(plan.avoiding(&avoided).unwrap().addresses_for(*CLIENT.ip()), left);
     }
 }
 

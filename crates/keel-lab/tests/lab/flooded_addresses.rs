@@ -139,6 +139,30 @@ fn expect_blackholes(
 }
 
 #[test]
+fn a_port_that_nat_pmp_has_mapped_leaves_a_blackholed_address() -> Result<()> {
+    let settings = ["cluster.shards=1", "pcp.address=192.0.0.9"];
+    let lab = TestLab::of(&Spec { pool: "198.18.0.0/31".parse()?, ..spec(3, &settings)? })?;
+    start_birds(&lab)?;
+    let client = udp(&lab, Side::Inside, subscriber(1, 5350))?;
+    client.set_read_timeout(Some(Duration::from_millis(200)))?;
+    wait::until("UDP port 5000 to be mapped", || {
+        let mut answer = [0xff; 16];
+        client.send_to(&[0, 1, 0, 0, 0x13, 0x88, 0, 0, 0, 0, 0x0e, 0x10], "192.0.0.9:5351")?;
+        client.recv(&mut answer)?;
+        ensure!(answer[2..4] == [0, 0], "{answer:?}");
+        Ok(())
+    })?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
+    let _flood = Flood::at(&lab, SocketAddrV4::new(*flow.external.ip(), 9))?;
+    expect_blackholes(&lab, 0..3, &[*flow.external.ip()])?;
+    wait::until("the port to leave from the other address", || {
+        let moved = deliver(&flow.client, flow.remote, &flow.server)?;
+        ensure!(moved.ip() != flow.external.ip(), "it has {moved}");
+        Ok(())
+    })
+}
+
+#[test]
 fn an_address_is_blackholed_through_a_kill_and_comes_back() -> Result<()> {
     // One shard with two addresses. A mapping that is still in use would keep its subscriber on the flooded one.
     let settings =

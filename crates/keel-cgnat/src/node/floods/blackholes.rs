@@ -63,9 +63,9 @@ impl Blackholes {
         self.all.keys().copied().collect()
     }
 
-    /// Ends every hold.
-    pub fn cut_short(&mut self, now: Instant) {
-        self.all.values_mut().for_each(|it| it.ends = it.ends.min(now));
+    /// Ends the hold of one address.
+    pub fn cut_short(&mut self, now: Instant, address: Ipv4Addr) {
+        self.all.entry(address).and_modify(|it| it.ends = it.ends.min(now));
     }
 
     /// Returns those that may be used again. The BIRD beside a node that is missing may still announce any.

@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
-use keel_functions::SubscriberName;
+use keel_functions::{DropCounts, SubscriberName};
 use keel_node::function::{FunctionStatus, LabelledGauge};
 
 use super::blackholes::Blackholes;
@@ -36,10 +36,12 @@ pub(super) struct State {
 }
 
 impl State {
-    /// The IPv4 addresses that have a sustained rate of `pps` or more, the worst first.
+    /// The IPv4 addresses that surely have a sustained rate of `pps` or more, the worst first.
     pub fn flooded(&self, pps: u64) -> Vec<Ipv4Addr> {
-        let is_sustained =
-            |address| self.rates.iter().filter(|it| it.get(address) >= Some(&pps)).count() == SUSTAINED;
+        let reaches = |rate: &u64| DropCounts::at_least(*rate) >= pps;
+        let is_sustained = |address| {
+            self.rates.iter().filter(|it| it.get(address).is_some_and(reaches)).count() == SUSTAINED
+        };
         self.worst()
             .iter()
             .filter(|(address, _)| is_sustained(address))

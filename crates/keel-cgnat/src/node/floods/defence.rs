@@ -69,9 +69,18 @@ impl Defence {
         loop {
             let mut troubles = self.decide::<L>().await;
             self.consult_peers().await;
-            if let Err(error) = self.avoid::<L>().await {
-                self.board.state().blackholes.cut_short(Instant::now());
-                troubles.push(format!("no address stays blackholed, since the policy needs them: {error:#}"));
+            let avoided = self.board.state().blackholes.avoided();
+            let needed = match self.avoid::<L>().await {
+                Ok(()) => within(&*self.node.plan()).needed_among(&avoided),
+                Err(error) => {
+                    troubles
+                        .push(format!("the policy cannot do without the blackholed addresses: {error:#}"));
+                    avoided.into_iter().map(|it| (it, "the policy needs it")).collect()
+                }
+            };
+            for (address, why) in needed {
+                self.board.state().blackholes.cut_short(Instant::now(), address);
+                troubles.push(format!("{address} does not stay blackholed, since {why}"));
             }
             let announced = self.board.state().blackholes.announced(Instant::now());
             if let Err(error) = self.announce(&announced).await {
@@ -191,14 +200,17 @@ impl Defence {
         outcome
     }
 
-    /// They would get no answer, and while they last their mappings keep new flows on the address. `None` unless this node owns it.
+    /// They would get no answer, and while they last their mappings keep new flows on the address. So do the mappings of PCP, which
+    /// therefore go first. `None` unless this node owns it.
     async fn end_flows<L: Layout>(&self, address: Ipv4Addr) -> Option<()> {
-        let (shard, mut flows) = (within(&*self.node.plan()).shard_of_external(address)?, Vec::new());
-        let is_on_it = move |flow: &Flow<L>| flow.is_live_on(address);
-        walk::records(&self.node, shard, walk::BETWEEN_PIECES, is_on_it, |_, flow| flows.push(*flow))
-            .await?
-            .then_some(())?;
-        let ended = walk::end(&self.node, shard, &flows, Middlebox::end).await?;
+        let (shard, mut ended) = (within(&*self.node.plan()).shard_of_external(address)?, 0);
+        for is_on in [Flow::<L>::is_lease_on, Flow::<L>::is_live_on] {
+            let (is_on_it, mut found) = (move |flow: &Flow<L>| is_on(flow, address), Vec::new());
+            walk::records(&self.node, shard, walk::BETWEEN_PIECES, is_on_it, |_, flow| found.push(*flow))
+                .await?
+                .then_some(())?;
+            ended += walk::end(&self.node, shard, &found, Middlebox::end).await?;
+        }
         info!(%address, ended, "the flows of a blackholed address have been ended");
         Some(())
     }
