@@ -113,7 +113,7 @@ pub fn main<S: Sections, C: Subcommand>(
         Command::CheckConfig(command) => done(command.run::<S>(&config)),
         Command::Etcd(command) => done(command.run(&config)),
         Command::GuardEtcd(guard) => done(guard.run()),
-        Command::Snmp(command) => done(command.run(|| Config::load::<S>(&config))),
+        Command::Snmp(command) => done(command.run(&config, Config::load::<S>)),
         Command::Manual(command) => done(command.run(program)),
     };
     output::end_transcript(result.as_ref().err().map(|error| without_secrets(&format!("{error:#}"))));

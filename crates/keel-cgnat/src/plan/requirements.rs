@@ -98,9 +98,9 @@ impl Requirements for NodePlan {
         self.plan.port_rest()
     }
 
-    /// IPv6 is always spread by ECMP.
+    /// IPv6 and realms are always spread by ECMP.
     fn is_steered(&self) -> bool {
-        self.bgp.as_ref().is_some_and(|bgp| bgp.steered_inside) && !self.plan.has_ipv6()
+        self.bgp.as_ref().is_some_and(|bgp| bgp.steered_inside) && !self.plan.has_ipv6() && !self.takes_realms
     }
 }
 

@@ -180,6 +180,40 @@ fn questions_are_answered_and_edits_at_once_all_succeed_through_a_kill() -> Resu
 }
 
 #[test]
+fn what_can_never_be_answered_is_refused_and_a_rotated_key_is_taken_up() -> Result<()> {
+    let lab = TestLab::up(3, &["log.directory=blocks"])?;
+    let [token, _] = start_servers(&lab)?;
+    let [client, reader] =
+        [BASES[1], "http://127.0.0.1:8081"].map(|base| Client { lab: &lab, base, token: &token });
+    lab.keel(&["grant", "desk", &path(&lab, "desk")])?;
+    let (config, tokens) = (path(&lab, "desk/keel.toml"), path(&lab, "api/tokens.toml"));
+    start_keel(
+        &lab,
+        "reader",
+        &["api", "--config", &config, "--tokens", &tokens, "--listen", "127.0.0.1:8081"],
+    )?;
+    wait::until("the reader's server", || reader.ask("GET /v1/status", None))?;
+    for (server, request) in [
+        (&client, "GET /v1/who?external=198.19.7.7:40000"),
+        (&client, "GET /v1/who?subscriber=10.0.0.1"),
+        (&reader, "DELETE /v1/exclusions?address=198.18.0.1"),
+    ] {
+        assert_eq!(server.send(request, None)?.0, 422, "{request}");
+    }
+
+    let (old, new) = (fs::read_to_string(path(&lab, "key"))?, "5a".repeat(32));
+    for keys in [format!("{}\n{new}", old.trim()), new] {
+        fs::write(path(&lab, "key"), keys)?;
+        for node in 0..3 {
+            lab.cluster().stop(node)?;
+            lab.cluster().start_stopped(node)?;
+            lab.wait_until_settled()?;
+        }
+    }
+    client.ask("GET /v1/status", None).map(drop)
+}
+
+#[test]
 fn a_request_that_is_wrong_or_not_allowed_is_refused_and_changes_nothing() -> Result<()> {
     let lab = TestLab::up(3, &[CLASS])?;
     let [token, of_monitor] = start_servers(&lab)?;

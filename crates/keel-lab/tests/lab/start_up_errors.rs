@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use keel_lab::system::{Namespace, command};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -75,4 +75,42 @@ fn expect_failure(namespace: &Namespace, command: &mut Command) -> Result<String
     let gave_up = output.status.code().is_some_and(|code| code != 0 && code != TIMED_OUT);
     assert!(gave_up, "{command:?} ended with {}:\n{errors}", output.status);
     Ok(errors)
+}
+
+/// It would say that the cluster has one node, and that every shard has stalled.
+#[test]
+fn a_node_answers_nobody_before_it_knows_the_cluster() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let config = keel::config::Config::load(&lab.cluster().config_file(NODE))?;
+    for _ in 0..3 {
+        lab.cluster().stop(NODE)?;
+        // A node listens before it answers, so the first question that gets through is answered as early as any can be.
+        let asking = || {
+            lab.cluster().admin().enter(|| {
+                keel_node::process::block_on(async {
+                    let mut reader = config.clone();
+                    reader.key = config
+                        .key
+                        .file_for(&"desk".parse().map_err(anyhow::Error::msg)?)
+                        .context("no key")?
+                        .parse()?;
+                    reader.cluster.etcd.clear();
+                    loop {
+                        if let Ok(client) = keel_node::admin::Client::find(&reader).await {
+                            return Ok(client.members().len());
+                        }
+                        keel_lab::system::wait::sleep(std::time::Duration::from_millis(1))?;
+                    }
+                })
+            })
+        };
+        let found = std::thread::scope(|scope| {
+            let asking = scope.spawn(asking);
+            lab.cluster().start_stopped(NODE)?;
+            asking.join().expect("it does not panic")
+        })?;
+        assert_eq!(found, 4);
+        lab.wait_until_settled()?;
+    }
+    Ok(())
 }

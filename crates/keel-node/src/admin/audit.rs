@@ -19,9 +19,7 @@ use crate::process::user_name;
 
 /// For two disks to have an entry.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// With these, it fits the first message of a connection.
 const LONGEST_USER: usize = 256;
-const LONGEST_COMMAND: usize = 3000;
 
 /// One run of a command, by its own account.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,11 +46,16 @@ pub struct AuditEntry {
 }
 
 impl Invocation {
+    /// The rest is left out, so that it fits the first message of a connection.
+    pub const LONGEST_COMMAND: usize = 3000;
+
+    /// One word of a command line.
+    pub fn quoted(word: &str) -> String {
+        if word.is_empty() || word.contains([' ', '"']) { format!("{word:?}") } else { word.to_owned() }
+    }
+
     fn of_this_process() -> Self {
-        let quoted = |word: std::ffi::OsString| match word.to_string_lossy() {
-            word if word.is_empty() || word.contains([' ', '"']) => format!("{word:?}"),
-            word => word.into_owned(),
-        };
+        let quoted = |word: std::ffi::OsString| Self::quoted(&word.to_string_lossy());
         let command = caller::with(|it| it.command.clone())
             .unwrap_or_else(|| Vec::from_iter(std::env::args_os().skip(1).map(quoted)).join(" "));
         Self { id: rand::random(), user: user_name(), command }.shortened()
@@ -60,7 +63,7 @@ impl Invocation {
 
     pub(crate) fn shortened(mut self) -> Self {
         self.user.truncate(self.user.floor_char_boundary(LONGEST_USER));
-        self.command.truncate(self.command.floor_char_boundary(LONGEST_COMMAND));
+        self.command.truncate(self.command.floor_char_boundary(Self::LONGEST_COMMAND));
         self
     }
 }

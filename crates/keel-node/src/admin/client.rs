@@ -123,6 +123,11 @@ impl Client {
         Self { key: self.key.clone(), shards: self.shards, members }
     }
 
+    /// A way to the same nodes with another key.
+    pub(crate) fn with_key(self, key: Credentials) -> Self {
+        Self { key, ..self }
+    }
+
     /// The number of shards, and the running nodes.
     async fn find_nearby(config: &Config) -> Result<(usize, Vec<Registration>)> {
         let from_etcd = async {

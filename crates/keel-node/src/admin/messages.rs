@@ -312,6 +312,13 @@ pub struct Evidence {
     pub bfd_up: [bool; 2],
     /// For each side, whether any router answers BFD or ARP, and so can be sent traffic.
     pub router_answers: [bool; 2],
+    /// Whether the routers of both sides send it only the packets of its own shards.
+    #[serde(
+        default,
+        skip_serializing_if = "keel_state::Since::<17>::omits",
+        deserialize_with = "keel_state::Since::<17>::read"
+    )]
+    pub is_steered: bool,
 }
 
 /// The cluster as one node sees it.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use keel_seal::Reader;
 use toml::Table;
 
-use super::new_file;
+use super::{as_file, new_file};
 use crate::config::Config;
 use crate::output::say;
 
@@ -32,7 +32,8 @@ impl Grant {
             !config.cluster.revoked_readers.contains(&name.to_string()),
             "{name} is in `cluster.revoked_readers`, and would get the same key again; choose another name"
         );
-        let mut file: Table = config.source.text.parse()?;
+        // That has the policy spelt out, and names no other file for it.
+        let mut file: Table = as_file(config, &*config.plan, config.plan.formats().oldest)?.parse()?;
         // An agent's arguments may have a password.
         file.remove("fencing");
         file["cluster"]["key_file"] = KEY_FILE.into();

@@ -82,7 +82,7 @@ async fn show(config: &Config, version: Option<u64>, json: bool) -> Result<()> {
         true => format!("{:#}\n", document(&*plan)?),
         false => as_file(config, &*plan, format)?,
     };
-    if let Some(Err(error)) = (!json).then(|| (config.parse_another)(&text)) {
+    if let Some(Err(error)) = (!json).then(|| config.check_another(&text)) {
         complain(format_args!(
             "warning: node {:?} could not start with this file: {error:#}",
             config.node.name

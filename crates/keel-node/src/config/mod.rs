@@ -40,6 +40,7 @@ pub use self::secrets::without_secrets;
 pub use self::sections::{AnyFunction, Sections, Site};
 pub(crate) use self::source::Source;
 use crate::function::{ClusterPolicy, Plan, Policy};
+use crate::output::Refused;
 
 /// A batch that does not fit in what is left of a datagram leaves that as padding, so it is kept well below a
 /// jumbo frame.
@@ -74,8 +75,8 @@ pub struct Config {
     pub(crate) source: Source,
     /// [`Self::load_without_keys`] for the same function.
     pub(crate) load_another: fn(&Path) -> Result<Self>,
-    /// The same for a file's text.
-    pub(crate) parse_another: fn(&str) -> Result<Self>,
+    /// The same for the text of a file in some folder.
+    parse_another: fn(&Path, &str) -> Result<Self>,
 }
 
 /// What both ends of a connection must have in common.
@@ -93,20 +94,10 @@ impl Config {
     /// Reads and checks a file, and the key that it names.
     pub fn load<S: Sections>(path: &Path) -> Result<Self> {
         let folder = path.parent().unwrap_or(Path::new(""));
-        let read_key = |file: &Path| {
-            let file = folder.join(file);
-            secrets::warn_if_exposed(&file);
-            let key = std::fs::read_to_string(&file)
-                .map_err(anyhow::Error::from)
-                .and_then(|text| Ok(text.parse()?));
-            key.with_context(|| {
-                format!(
-                    "`cluster.key_file` must name a copy of the cluster's key, and {} is not one",
-                    file.display()
-                )
-            })
-        };
-        let mut config = Self::read::<S>(path, read_key)?;
+        let mut config = Self::read::<S>(path, |file| {
+            secrets::warn_if_exposed(&folder.join(file));
+            read_key(&folder.join(file))
+        })?;
         if config.key.reader().is_none() {
             config.etcd_tls =
                 config.cluster.etcd_tls.load(EtcdTls::SETTINGS, &config.cluster.etcd, folder)?;
@@ -115,6 +106,20 @@ impl Config {
         config.wire.rss_file.iter_mut().for_each(|file| *file = folder.join(&file));
         config.wire.memif.iter_mut().for_each(|memif| memif.socket = folder.join(&memif.socket));
         Ok(config)
+    }
+
+    /// Takes up a key that has been rotated, for a command that keeps running. `path` is where the configuration was read from. While the
+    /// key's file cannot be used, as when it is half written, the old key stays.
+    pub fn reread_key(&mut self, path: &Path) {
+        if let Ok(key) = read_key(&path.with_file_name("").join(&self.cluster.key_file)) {
+            self.key = key;
+        }
+    }
+
+    /// Checks the text of a file that is to lie beside this one's, as [`load_without_keys`](Self::load_without_keys) would.
+    pub fn check_another(&self, text: &str) -> Result<()> {
+        let path = self.source.file.as_ref().map_or(Path::new(""), |file| &file.path);
+        (self.parse_another)(path.parent().unwrap_or(path), text).map(drop)
     }
 
     /// Reads and checks a file alone, for another machine. The result has a key that is no cluster's.
@@ -184,7 +189,7 @@ impl Config {
             fencing,
             source,
             load_another: Self::load_without_keys::<S>,
-            parse_another: |text| Self::parse::<S>(text, no_key),
+            parse_another: |folder, text| Self::parse_in::<S>(folder, text, no_key),
         };
         config.check_ports()?;
         config.check_pool(&[])?;
@@ -225,10 +230,10 @@ impl Config {
     /// Fails with a read-only key. That is only for a clear message: it is the nodes and etcd that refuse.
     pub fn check_full_key(&self) -> Result<()> {
         let Some(reader) = self.key.reader() else { return Ok(()) };
-        bail!(
+        bail!(Refused(format!(
             "the key of {:?} is read-only; this needs a node's configuration, with the cluster key",
             reader.to_string()
-        )
+        )))
     }
 
     /// The cluster spec of a cluster created from this configuration.
@@ -354,6 +359,13 @@ impl Config {
             ..usual
         }
     }
+}
+
+fn read_key(file: &Path) -> Result<KeyRing> {
+    let key = std::fs::read_to_string(file).map_err(anyhow::Error::from).and_then(|text| Ok(text.parse()?));
+    key.with_context(|| {
+        format!("`cluster.key_file` must name a copy of the cluster's key, and {} is not one", file.display())
+    })
 }
 
 fn no_key(_: &Path) -> Result<KeyRing> {

@@ -242,11 +242,19 @@ async fn serve(mut config: Config, function: Parts) -> Result<()> {
     let control_thread = ControlThread::new(&config, &me, neighbours, ends);
     spawn("pulse", move || control_thread.run())?;
 
-    http.start(introspection.clone(), config.credentials())?;
-    let identity =
-        admin::Identity { cluster: config.cluster.name.clone(), node: me.member.node, address: me.address };
-    tokio::spawn(admin::serve(commands, config.key.clone(), identity, introspection.clone()));
-    store::follow(&config, &etcd, &me, &introspection, strangers, seen.clone());
+    let informed = store::follow(&config, &etcd, &me, &introspection, strangers, seen.clone());
+    // Until then it would answer that the cluster has one node, and no shard that forwards.
+    let answering = async {
+        informed.notified().await;
+        http.start(introspection.clone(), config.credentials())?;
+        let identity = admin::Identity {
+            cluster: config.cluster.name.clone(),
+            node: me.member.node,
+            address: me.address,
+        };
+        tokio::spawn(admin::serve(commands, config.key.clone(), identity, introspection.clone()));
+        std::future::pending::<Result<()>>().await
+    };
     tokio::spawn(introspection.etcd_members.clone().watch_own_member(etcd.clone(), *me.address.ip()));
     tokio::spawn(introspection.etcd_members.clone().watch_alarms(etcd.clone()));
     tokio::spawn(introspection.etcd_members.clone().watch_guards(etcd.clone()));
@@ -257,6 +265,7 @@ async fn serve(mut config: Config, function: Parts) -> Result<()> {
     let signals = StopSignals::catch()?;
     leave::even_if_hung(introspection.clone())?;
     tokio::select! {
+        failed = answering => return failed,
         () = leave::when_told(signals, &etcd, &introspection) => return Ok(()),
         () = store::propose(&etcd, proposed, &to_control_thread, &seen) => {}
     }

@@ -49,7 +49,8 @@ impl Known {
     }
 }
 
-/// From now on, the workers get each new policy and the control thread gets every change.
+/// From now on, the workers get each new policy and the control thread gets every change. Returns what is notified once that
+/// thread has been told of the whole cluster.
 pub(super) fn follow(
     config: &Config,
     etcd: &Etcd,
@@ -57,7 +58,9 @@ pub(super) fn follow(
     introspection: &Introspection,
     strangers: Strangers,
     seen: SeenRevision,
-) {
+) -> Arc<Notify> {
+    let informed = Arc::new(Notify::new());
+    let has_read = informed.clone();
     let (store, me, Introspection { handle, etcd_damage, etcd_members, .. }) =
         (etcd.clone(), me.clone(), introspection.clone());
     let Handle { plan, workers, control_thread, .. } = handle;
@@ -89,8 +92,11 @@ pub(super) fn follow(
             etcd_members.note_lost(&store.endpoint(member), error);
             etcd_damage.forget(member);
         }
+        let is_whole = matches!(update, Update::Whole(..));
         control_thread.send(Input::Etcd(Some(member), update));
+        is_whole.then(|| has_read.notify_one());
     });
+    informed
 }
 
 /// Reads etcd again and again while it seems to be behind. A pause of the control thread can make a healthy etcd seem so, and

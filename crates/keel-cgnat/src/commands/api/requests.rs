@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, on};
 use clap::ArgMatches;
 use jiff::Timestamp;
+use keel_node::admin::Invocation;
 use keel_node::caller::on_behalf_of;
 use keel_node::config::without_secrets;
 use serde_json::{Map, Value, json};
@@ -132,14 +133,15 @@ impl Site {
         request: Request,
     ) -> Result<Value, Failure> {
         let words = words_for(route, parameters_of(request).await?)?;
-        let matches = parse(route, &words)?;
+        let (matches, command) = (parse(route, &words)?, command_line(route, &words)?);
         let places = if route.is_edit() { &self.edits } else { &self.questions };
         let place = places.clone().acquire_owned().await;
         // It goes on if the client hangs up.
         let working = spawn_blocking(move || {
             let _place = place;
-            let command = format!("{} {}", route.command, words.join(" "));
-            on_behalf_of(user, command, || (route.run)(&matches, &self.config, &self.path))
+            let mut config = self.config.clone();
+            config.reread_key(&self.path);
+            on_behalf_of(user, command, || (route.run)(&matches, &config, &self.path))
         });
         let (outcome, said) = working.await.map_err(anyhow::Error::from)?;
         Ok(outcome.map(|value| if route.is_edit() { said.into() } else { value })?)
@@ -198,6 +200,19 @@ fn words_for(route: &Route, parameters: Vec<(String, String)>) -> Result<Vec<Str
     Ok(words)
 }
 
+/// For the audit log, which must have all of it, and in which no value may pass for another parameter.
+fn command_line(route: &Route, words: &[String]) -> Result<String, Failure> {
+    let spaced = |word: &String| Invocation::quoted(&Vec::from_iter(word.split_whitespace()).join(" "));
+    let line = format!("{} {}", route.command, Vec::from_iter(words.iter().map(spaced)).join(" "));
+    match line.len() {
+        ..=Invocation::LONGEST_COMMAND => Ok(line),
+        bytes => Err(Failure::bad(format!(
+            "the parameters take {bytes} bytes, and may take {}",
+            Invocation::LONGEST_COMMAND
+        ))),
+    }
+}
+
 fn parse(route: &Route, words: &[String]) -> Result<ArgMatches, Failure> {
     route.parser().try_get_matches_from(words).map_err(|error| {
         let text = error.to_string();
@@ -215,6 +230,21 @@ mod tests {
         let parameters =
             parameters.iter().map(|&(name, value)| (name.to_owned(), value.to_owned())).collect();
         words_for(route, parameters).and_then(|words| parse(route, &words)).err().map(|it| it.1)
+    }
+
+    #[test]
+    fn the_audit_log_has_all_that_a_client_asks_or_the_request_is_refused() {
+        let line = |at: String| {
+            let route = ROUTES.iter().find(|it| it.path == "/v1/who").unwrap();
+            let parameters =
+                vec![("at".to_owned(), at), ("external".to_owned(), "198.18.0.1:2000".to_owned())];
+            words_for(route, parameters).and_then(|words| command_line(route, &words)).map_err(|it| it.0)
+        };
+        assert_eq!(
+            line(" ".repeat(3000) + "1800000000").unwrap(),
+            r#"who "--at= 1800000000" -- 198.18.0.1:2000"#
+        );
+        assert_eq!(line("0".repeat(3000) + "1800000000"), Err(StatusCode::BAD_REQUEST));
     }
 
     #[test]

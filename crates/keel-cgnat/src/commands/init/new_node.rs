@@ -63,7 +63,7 @@ impl NewNode {
             .into_iter()
             .rev()
             .for_each(|(_, place, value)| text.replace_range(place, &Value::from(value).to_string()));
-        Config::parse(&text, |_| Ok("0".repeat(64).parse()?)).with_context(|| {
+        old.check_another(&text).with_context(|| {
             format!(
                 "these would make an invalid configuration, so copy the file and edit it by hand:\n{listed}"
             )
@@ -97,7 +97,16 @@ impl NewNode {
             changes
                 .extend(find(setting).zip(value).map(|((place, _), value)| (setting, place, value.clone())));
         }
-        for (setting, (place, value)) in ADDRESSES.into_iter().filter_map(|it| Some((it, find(it)?))) {
+        // These may also be the same on every node.
+        let icmp_source = find("path.icmp_source").map(|(_, value)| value.parse::<Ipv4Addr>());
+        let own = [
+            ("node.http", !old.node.http.ip().is_loopback()),
+            ("path.icmp_source", icmp_source == Some(Ok(old.wire.inside.address))),
+        ];
+        let own = own.into_iter().filter_map(|(setting, is_own)| is_own.then_some(setting));
+        for (setting, (place, value)) in
+            ADDRESSES.into_iter().chain(own).filter_map(|it| Some((it, find(it)?)))
+        {
             let moved = moved(value, distance)
                 .with_context(|| format!("cannot count on from `{setting}`, which is {value:?}"))?;
             changes.push((setting, place, moved));

@@ -262,3 +262,34 @@ fn a_new_nodes_file_is_the_one_that_init_would_have_written() {
     assert_eq!(fs::read_to_string(&file).unwrap(), saved(expected));
     fs::remove_dir_all(&init.folder).unwrap();
 }
+
+#[test]
+fn copies_of_a_file_with_a_table_of_ports_and_an_own_address_for_metrics_work() {
+    let init = init("copies", &format!("{COMMON} {VXLAN}"));
+    init.write().unwrap();
+    let (like, desk) = (init.folder.join("a.toml"), init.folder.join("desk"));
+    let mut file: toml::Table = fs::read_to_string(&like).unwrap().parse().unwrap();
+    let subscriber = Config::load_without_keys(&like).unwrap().plan.policy().subscriber_prefixes()[0].addr();
+    fs::write(init.folder.join("layout.csv"), format!("{subscriber},198.18.200.0,1024,3071\n")).unwrap();
+    let more = format!(
+        "node.http = '10.0.0.1:9740'\nnat.pools = [{{ name = 'fixed', addresses = ['198.18.200.0'] }}]
+         subscribers.classes = [{{ name = 'fixed', prefixes = ['{subscriber}'], pool = 'fixed', deterministic_table = 'layout.csv' }}]"
+    );
+    for (name, section) in more.parse::<toml::Table>().unwrap() {
+        file[&name].as_table_mut().unwrap().extend(section.as_table().unwrap().clone());
+    }
+    fs::write(&like, file.to_string()).unwrap();
+
+    NewNode { like: like.clone(), node: ("d".to_owned(), Ipv4Addr::new(10, 0, 0, 4)), zone: None }
+        .run()
+        .unwrap();
+    let new = Config::load_without_keys(&init.folder.join("d.toml")).unwrap();
+    assert_eq!(new.node.http.to_string(), "10.0.0.4:9740");
+
+    let grant = <keel_node::commands::Grant as clap::Args>::augment_args(clap::Command::new("grant"));
+    let matches = grant.get_matches_from(["grant", "desk", desk.to_str().unwrap()]);
+    let grant = <keel_node::commands::Grant as clap::FromArgMatches>::from_arg_matches(&matches).unwrap();
+    grant.run(&Config::load_without_keys(&like).unwrap()).unwrap();
+    Config::load(&desk.join("keel.toml")).unwrap();
+    fs::remove_dir_all(&init.folder).unwrap();
+}

@@ -50,7 +50,10 @@ impl Inquiry<'_> {
             tokio::join!(client.locate(summary, &subjects), client.logged_blocks(summary, &sought));
         ensure!(
             silent.len() < client.members().len() || !silent.iter().any(|why| why.contains(NO_LOG)),
-            "there is no log of port blocks on any node that answers; set `log.directory` to keep one"
+            Refused(
+                "there is no log of port blocks on any node that answers; set `log.directory` to keep one"
+                    .to_owned()
+            )
         );
         let (mut findings, mut leads) = (BTreeMap::new(), Vec::new());
         for (at, (location, Located { blocks, .. })) in locations?.into_iter().zip(&located).enumerate() {
@@ -62,7 +65,10 @@ impl Inquiry<'_> {
                 _ if lead.blocks.is_empty() && is_unused_port => {
                     Err(anyhow!(Refused(NO_SUCH_PORT.to_owned())))
                 }
-                subject if lead.blocks.is_empty() => Err(anyhow!(why_unknown(subject, silent.is_empty()))),
+                subject if lead.blocks.is_empty() => Err(match silent.is_empty() {
+                    true => anyhow!(Refused(why_unknown(subject, true))),
+                    false => anyhow!(why_unknown(subject, false)),
+                }),
                 // Only another policy, or another cluster, can have had a subscriber in another shard.
                 Subject::Subscriber(address) if policy > FOUNDING || !self.is_all_kept(&lead).await => {
                     Ok(self.survey(question, address, &lead.blocks).await)

@@ -159,7 +159,7 @@ fn start_api_and_snmp(host: &mut Host) -> Result<()> {
         r#"token=$(keel api-token test --roles monitor)
            systemctl enable --now keel-api
            until curl --silent --fail --oauth2-bearer $token http://127.0.0.1:8080/v1/status | grep '"flows"'; do sleep 0.2; done
-           printf 'master agentx\nagentXPerms 0660 0750 root keel\nagentXSocket /run/agentx\nrocommunity secret 127.0.0.1\n' >snmpd.conf
+           printf 'master agentx\nagentXSocket /run/agentx\nagentXPerms 0660 0755 root keel\nrocommunity secret 127.0.0.1\n' >snmpd.conf
            snmpd -C -c snmpd.conf udp:127.0.0.1:161
            echo 'OPTIONS="--agentx /run/agentx"' >/etc/default/keel-snmp
            systemctl enable --now keel-snmp

@@ -15,7 +15,7 @@ pub(super) struct Partitions(Vec<Group>);
 
 struct Group {
     nodes: BTreeSet<NodeId>,
-    /// The names of those that have BFD up with any router.
+    /// The names of those that have BFD up with any router, and are sent any shard's packets.
     routed: Vec<String>,
     /// For each node, the names of those among them that are too many relays away from it.
     too_far: BTreeMap<NodeId, Vec<String>>,
@@ -33,7 +33,12 @@ impl Partitions {
             seen.extend(nodes.iter().copied());
             // A node that could not be asked may reach anyone, so its group proves nothing.
             if let Some(group) = nodes.iter().map(|node| answers.get(node)).collect::<Option<Vec<_>>>() {
-                let routed = || group.iter().filter(|it| it.bfd_up.contains(&true)).map(|it| &it.view.me);
+                let routed = || {
+                    group
+                        .iter()
+                        .filter(|it| it.bfd_up.contains(&true) && !it.is_steered)
+                        .map(|it| &it.view.me)
+                };
                 let mut too_far = BTreeMap::<_, Vec<_>>::new();
                 for from in routed() {
                     let [joined, near] = [usize::MAX, MAX_RELAYS + 1]

@@ -37,7 +37,7 @@ fn healthy() -> Vec<Evidence> {
         let copies = (n != BYSTANDER).then_some(copy).into_iter().collect();
         let shards =
             [SERVING, Standing::Complete].get(n).map(|&it| shard_copy(it, 1, 1)).into_iter().collect();
-        Evidence { view, copies, shards, bfd_up: [true; 2], router_answers: [true; 2] }
+        Evidence { view, copies, shards, bfd_up: [true; 2], router_answers: [true; 2], is_steered: false }
     };
     (0..3).map(node).collect()
 }
@@ -97,6 +97,15 @@ fn each_cause_is_told_from_the_others() {
     check("no_router", |all| all[OWNER].router_answers[1] = false);
     check("not_routed", |all| all.iter_mut().for_each(|answer| answer.bfd_up[0] = false));
     check("partitioned", |all| [OWNER, BACKUP].into_iter().for_each(|node| cut(all, node, BYSTANDER)));
+}
+
+#[test]
+fn a_partition_stalls_no_shard_whose_packets_are_steered_to_its_owner() {
+    let part = |all: &mut Vec<Evidence>| {
+        all.iter_mut().for_each(|answer| answer.is_steered = true);
+        [OWNER, BACKUP].into_iter().for_each(|node| cut(all, node, BYSTANDER));
+    };
+    assert_eq!(cause_after(part), None);
 }
 
 #[test]
@@ -195,7 +204,14 @@ fn closed_under(mut entry: keel_state::Entry, nodes: &[Node]) -> (&'static str, 
             }
         }
         let shards = vec![shard_copy(standing, entry.epoch.0, log_epoch)];
-        Some(Evidence { view, copies: Vec::new(), shards, bfd_up: [true; 2], router_answers: [true; 2] })
+        Some(Evidence {
+            view,
+            copies: Vec::new(),
+            shards,
+            bfd_up: [true; 2],
+            router_answers: [true; 2],
+            is_steered: false,
+        })
     };
     let answers: Vec<_> = nodes.iter().enumerate().filter_map(answer).collect();
     let stall = Stalls::new(1, &answers).stalls.remove(0);

@@ -288,7 +288,7 @@ mod tests {
         let views = [NodeView::among(0, 2), NodeView { slow_round, ..NodeView::among(1, 2) }];
         let evidence = views.clone().map(|view| {
             let (copies, shards) = Default::default();
-            Evidence { view, copies, shards, bfd_up: [true; 2], router_answers: [true; 2] }
+            Evidence { view, copies, shards, bfd_up: [true; 2], router_answers: [true; 2], is_steered: false }
         });
         let answers = views.map(answer);
         for answered in [1, 2] {

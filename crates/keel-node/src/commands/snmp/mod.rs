@@ -5,14 +5,14 @@ mod mib;
 
 use std::io::Write;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use self::agentx::{CLOSE, Instances, NOTIFY, OPEN, Oid, Pdu, REGISTER, Value, Writer};
+use self::agentx::{CLOSE, Instances, NOTIFY, OPEN, Oid, Pdu, REGISTER, RESPONSE, Value, Writer};
 use self::mib::{Mib, Told, Trap};
 use crate::admin::Client;
 use crate::config::Config;
@@ -60,23 +60,37 @@ struct Agent {
     instances: Instances,
     /// With its id.
     session: Option<(UnixStream, u32)>,
-    traps: Vec<Trap>,
+    /// Each waits until snmpd has answered it, with the id of its packet once it has been sent in this session.
+    traps: Vec<(Trap, Option<u32>)>,
     packets: u32,
 }
 
 impl Agent {
+    fn begin_session(&mut self, stream: UnixStream, session: u32) {
+        self.session = Some((stream, session));
+        self.traps.iter_mut().for_each(|(_, packet)| *packet = None);
+        self.send_traps();
+    }
+
     fn send_traps(&mut self) {
         self.traps.drain(..self.traps.len().saturating_sub(MOST_TRAPS));
         let Some((stream, session)) = &mut self.session else { return };
-        self.traps.retain(|(name, bindings)| {
+        for ((name, bindings), packet) in self.traps.iter_mut().filter(|(_, packet)| packet.is_none()) {
             let mut payload = Writer::default();
             payload.binding(&SNMP_TRAP_OID, &Value::Name(name.clone()));
             bindings.iter().for_each(|(name, value)| _ = payload.binding(name, value));
             self.packets = self.packets.wrapping_add(1);
-            let sent = stream.write_all(&payload.pdu(NOTIFY, [*session, 0, self.packets]));
-            // The other thread then connects again.
-            sent.inspect_err(|_| _ = stream.shutdown(std::net::Shutdown::Both)).is_err()
-        });
+            *packet = Some(self.packets);
+            if stream.write_all(&payload.pdu(NOTIFY, [*session, 0, self.packets])).is_err() {
+                // The other thread then connects again.
+                return drop(stream.shutdown(std::net::Shutdown::Both));
+            }
+        }
+    }
+
+    /// RFC 2741, section 7.1.10. A trap that snmpd has refused would only be refused again.
+    fn note_answer(&mut self, pdu: &Pdu) {
+        self.traps.retain(|&(_, packet)| pdu.kind != RESPONSE || packet != Some(pdu.ids[2]));
     }
 }
 
@@ -86,18 +100,23 @@ fn locked(agent: &Mutex<Agent>) -> MutexGuard<'_, Agent> {
 
 impl Snmp {
     /// Runs until it is killed. Neither snmpd nor the cluster need be there.
-    pub fn run(&self, config: impl FnOnce() -> Result<Config>) -> Result<()> {
+    pub fn run(&self, path: &Path, load: fn(&Path) -> Result<Config>) -> Result<()> {
         let mib = Mib { root: self.root.clone() };
         if self.mib {
             say!("{}", mib.text());
             return Ok(());
         }
-        let (config, agent, mut told) = (config()?, Mutex::<Agent>::default(), Told::default());
-        let mut client = None;
+        let (mut config, agent, mut told) = (load(path)?, Mutex::<Agent>::default(), Told::default());
+        let (mut client, mut last_complaint) = (None::<Client>, None);
         let mut look = || {
+            config.reread_key(path);
             let asking = async {
+                let found = Client::find(&config).await;
+                let complaint = found.as_ref().err().map(|error| format!("{error:#}"));
+                complaint.iter().filter(|_| complaint != last_complaint).for_each(complain);
+                last_complaint = complaint;
                 // Without etcd and the file's own node, the nodes that were found before are all there is to ask.
-                client = Client::find(&config).await.ok().or(client.take());
+                client = found.ok().or(client.take().map(|it| it.with_key(config.credentials())));
                 Ok(client.as_ref().context("no node was ever found")?.status().await)
             };
             let status =
@@ -105,7 +124,7 @@ impl Snmp {
             let instances = mib.instances(status.as_ref());
             let (traps, mut agent) = (mib.traps(&mut told, status, &instances), locked(&agent));
             agent.instances = instances;
-            agent.traps.extend(traps);
+            agent.traps.extend(traps.into_iter().map(|trap| (trap, None)));
             agent.send_traps();
         };
         look();
@@ -153,16 +172,39 @@ impl Snmp {
         ask(&register, "the OID, which another subagent may have")?;
         stream.set_read_timeout(None)?;
         say!("Registered with snmpd at {}.", self.agentx.display());
-        locked(agent).session = Some((stream.try_clone()?, session));
-        locked(agent).send_traps();
+        locked(agent).begin_session(stream.try_clone()?, session);
         loop {
             let request = Pdu::read(&mut stream)?;
             if request.kind == CLOSE {
                 bail!("it has ended the session");
             }
             // Under the lock, so that no trap comes between its bytes.
-            let agent = locked(agent);
+            let mut agent = locked(agent);
+            agent.note_answer(&request);
             request.response(&agent.instances).iter().try_for_each(|it| stream.write_all(it))?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trap_is_sent_again_in_each_session_until_snmpd_has_answered_it() {
+        let traps = [1, 2].map(|number| ((vec![1, 3, number], Vec::new()), None));
+        let mut agent = Agent { traps: traps.into(), ..Agent::default() };
+        for left in [2, 1, 0] {
+            let (ours, mut snmpd) = UnixStream::pair().unwrap();
+            agent.begin_session(ours, 7);
+            agent.send_traps();
+            agent.session = None;
+            let sent = Vec::from_iter(std::iter::from_fn(|| Pdu::read(&mut snmpd).ok()));
+            assert_eq!(sent.len(), left);
+            for first in sent.iter().take(1) {
+                let answer = Writer::default().bytes(&[0; 8]).pdu(RESPONSE, first.ids);
+                agent.note_answer(&Pdu::read(&mut &answer[..]).unwrap());
+            }
         }
     }
 }

@@ -115,8 +115,7 @@ impl ControlThread {
         let mut control = Control::new(me, settings, now);
         control.handle_formats(ends.formats.get());
         control.handle_capacity(now, config.plan.policy().version, config.copies(), config.plan.table_size());
-        // Realms are always spread by ECMP.
-        if config.plan.is_steered() && !config.wire.inside.realms {
+        if config.plan.is_steered() {
             control.set_steered();
         }
         Self {

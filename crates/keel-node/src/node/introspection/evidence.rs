@@ -37,6 +37,7 @@ impl Introspection {
             view,
             copies: liveness.concat(),
             shards: shards.concat(),
+            is_steered: self.plan.get().is_steered(),
             bfd_up: on_each_side(Bfd::serves),
             router_answers: on_each_side(|router, side| {
                 router.side == side && (router.up || router.answers_arp)
