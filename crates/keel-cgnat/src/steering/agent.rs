@@ -1,4 +1,4 @@
-//! `keel steer`: keeps a Linux router's source routes in step with the map.
+//! `keel steer`: keeps a Linux router's source routes in step with the map and the policy.
 //!
 //! All that it needs is in etcd in the clear, so a router has neither a node's configuration nor the key.
 
@@ -9,8 +9,9 @@ use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 use keel_cluster::{Map, Members};
 use keel_etcd::{ClusterSpec, Contents, Etcd, Membership, Tls, Update};
-use keel_functions::{Placement, Plan};
-use keel_state::Entry;
+use keel_functions::{AddressRange, Placement, Plan};
+use keel_node::function::Policy;
+use keel_state::{Entry, ShardId};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 
@@ -83,7 +84,7 @@ impl Steer {
         let (sender, mut updates) = mpsc::unbounded_channel();
         etcd.follow(move |member, update| drop(sender.send((member, update))));
         let mut owners = Owners { tables: self.tables.iter().cloned().collect(), ..Owners::default() };
-        let mut lost = BTreeSet::new();
+        let (mut lost, mut shard_count, mut policy_version) = (BTreeSet::new(), None, 0);
         while let Some((member, update)) = updates.recv().await {
             let contents = match update {
                 Update::Lost(error @ keel_etcd::Error::Format(_)) => return Err(error.into()),
@@ -110,19 +111,36 @@ impl Steer {
                     "cannot work out the cluster's shards; check --subscribers, and Keel's version",
                 )?;
                 marks.lay_out(&plan, shards.into(), &self.subscribers)?;
-                owners.map = Some(Map::new(shards.into()));
+                (owners.map, shard_count) = (Some(Map::new(shards.into())), Some(shards));
             }
             owners.learn(&contents);
             let shards = marks.set(owners.marks())?;
             if shards > 0 {
                 info!(shards, "steered to new owners");
             }
+            let policy = contents.policy.and_then(|text| serde_json::from_slice::<Policy>(&text).ok());
+            if let Some((policy, shards)) = policy.filter(|it| it.version > policy_version).zip(shard_count) {
+                match displaced(&policy, shards) {
+                    Ok(subscribers) => {
+                        marks.displace(subscribers)?;
+                        policy_version = policy.version;
+                    }
+                    Err(error) => warn!(
+                        policy.version,
+                        "subscribers stay where they were steered, since the policy cannot be read: {error:#}"
+                    ),
+                }
+            }
         }
         Ok(())
     }
 }
 
-/// The part of the nodes' plan that decides a subscriber's shard, and the number of shards.
+fn displaced(policy: &Policy, shards: u16) -> Result<BTreeSet<(AddressRange, Option<ShardId>)>> {
+    Ok(policy.read::<keel_functions::Policy>()?.displaced_subscribers(shards)?.into_iter().collect())
+}
+
+/// The part of the nodes' plan that decides most subscribers' shards, and the number of shards.
 fn plan(spec: &ClusterSpec, subscribers: &[Ipv4Net]) -> Result<(Plan, u16)> {
     let fixed =
         |name: &str| spec.settings.get(name).with_context(|| format!("the cluster spec lacks `{name}`"));

@@ -3,6 +3,7 @@
 //! The table belongs to one `nft --interactive`, which ends when its input does. So however this process ends,
 //! the kernel removes the table, and meanwhile nobody else can change or flush it.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, BufReader, PipeReader, Write};
 use std::net::Ipv4Addr;
 use std::os::unix::process::CommandExt;
@@ -10,11 +11,14 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use ipnet::Ipv4Net;
-use keel_functions::Plan;
+use keel_functions::{AddressRange, Plan};
+use keel_state::ShardId;
 
 const TABLE: &str = "ip keel";
 /// The mark that no rule matches, which leaves a packet to ECMP.
 pub(super) const UNMARKED: u32 = 0;
+/// No shard has this number. It stands for one that is not known, and is never given a mark.
+const ANY_SHARD: usize = u16::MAX as usize;
 /// The kernel keeps its processor for a whole transaction. One with every subscriber outlasts BFD's timers.
 const ELEMENTS_AT_ONCE: usize = 256;
 /// `nft` says nothing when all is well, so each command is followed by a question whose answer is one known line.
@@ -26,6 +30,8 @@ pub(super) struct Marks {
     output: BufReader<PipeReader>,
     /// By shard, as the kernel has them.
     marks: Vec<u32>,
+    /// Likewise: the subscribers that the policy has put in another shard than that of their low bits.
+    displaced: BTreeSet<(AddressRange, Option<ShardId>)>,
 }
 
 impl Marks {
@@ -38,7 +44,8 @@ impl Marks {
         let nft = command.stdin(Stdio::piped()).stdout(writer.try_clone()?).stderr(writer).spawn();
         drop(command);
         let nft = nft.context("cannot run `nft`; install nftables")?;
-        let mut marks = Self { nft, output: BufReader::new(output), marks: Vec::new() };
+        let mut marks =
+            Self { nft, output: BufReader::new(output), marks: Vec::new(), displaced: BTreeSet::new() };
         marks.run(&format!("create table {TABLE} {{ flags owner; }}")).with_context(|| {
             format!("cannot create the table `{TABLE}`; run one `keel steer` on a router, as root, on Linux 5.12 or later")
         })?;
@@ -53,20 +60,36 @@ impl Marks {
             "ipv4_addr",
             lows.map(|low| format!("{low} : {}", plan.shard_of_subscriber(low).0)),
         )?;
-        self.add_map("owners", "mark", (0..shards).map(|shard| format!("{shard} : {UNMARKED}")))?;
+        self.add_map(
+            "owners",
+            "mark",
+            (0..shards).chain([ANY_SHARD]).map(|shard| format!("{shard} : {UNMARKED}")),
+        )?;
         let subscribers = list(subscribers.iter().map(Ipv4Net::to_string));
         let commands = [
             format!("add chain {TABLE} steer {{ type filter hook prerouting priority mangle; }}"),
+            format!("add map {TABLE} displaced {{ type ipv4_addr : mark; flags interval; }}"),
             format!(
-                "add rule {TABLE} steer ip saddr {subscribers} meta mark set ip saddr & 0.0.255.255 map @shards \
-                 meta mark set meta mark map @owners"
+                "add rule {TABLE} steer ip saddr {subscribers} meta mark set ip saddr & 0.0.255.255 map @shards"
             ),
+            format!("add rule {TABLE} steer ip saddr {subscribers} meta mark set ip saddr map @displaced"),
+            format!("add rule {TABLE} steer ip saddr {subscribers} meta mark set meta mark map @owners"),
             // A tunnel's outer packet inherits the mark, and would be routed back into the tunnel.
             format!("add chain {TABLE} unmark {{ type filter hook forward priority mangle; }}"),
             format!("add rule {TABLE} unmark ip saddr {subscribers} meta mark set {UNMARKED}"),
         ];
         self.marks = vec![UNMARKED; shards];
         commands.iter().try_for_each(|command| self.run(command))
+    }
+
+    /// Replaces the subscribers that are not in the shard of their low bits.
+    pub fn displace(&mut self, displaced: BTreeSet<(AddressRange, Option<ShardId>)>) -> Result<()> {
+        let old = std::mem::replace(&mut self.displaced, displaced.clone());
+        self.change("delete", "displaced", old.difference(&displaced).map(|(range, _)| range.to_string()))?;
+        let element = |(range, shard): &(_, Option<ShardId>)| {
+            format!("{range} : {}", shard.map_or(ANY_SHARD, ShardId::index))
+        };
+        self.change("add", "displaced", displaced.difference(&old).map(element))
     }
 
     /// Gives each shard its mark, in one transaction, and returns how many have changed.
@@ -83,9 +106,13 @@ impl Marks {
 
     fn add_map(&mut self, name: &str, key: &str, elements: impl Iterator<Item = String>) -> Result<()> {
         self.run(&format!("add map {TABLE} {name} {{ type {key} : mark; }}"))?;
+        self.change("add", name, elements)
+    }
+
+    fn change(&mut self, verb: &str, map: &str, elements: impl Iterator<Item = String>) -> Result<()> {
         let elements: Vec<_> = elements.collect();
         elements.chunks(ELEMENTS_AT_ONCE).try_for_each(|some| {
-            self.run(&format!("add element {TABLE} {name} {}", list(some.iter().cloned())))
+            self.run(&format!("{verb} element {TABLE} {map} {}", list(some.iter().cloned())))
         })
     }
 
@@ -128,7 +155,12 @@ mod tests {
         let input = nft.stdin.take();
         nft.wait().unwrap();
         nft.stdin = input;
-        let mut marks = Marks { nft, output: BufReader::new(io::pipe().unwrap().0), marks: vec![UNMARKED] };
+        let mut marks = Marks {
+            nft,
+            output: BufReader::new(io::pipe().unwrap().0),
+            marks: vec![UNMARKED],
+            displaced: BTreeSet::new(),
+        };
         let error = marks.set(vec![1000]).unwrap_err();
         assert!(!keel_node::commands::is_broken_pipe(&error), "{error:#}");
     }

@@ -9,8 +9,11 @@ use keel_state::ShardId;
 
 use super::check::error;
 use super::range_map::RangeMap;
-use super::{Addresses, Plan, SettingsError};
-use crate::{AddressRange, SubscriberId, SubscriberName};
+use super::{Addresses, NatPlan, Pins, Plan, SettingsError, Sharding};
+use crate::{AddressRange, NatSettings, Policy, SubscriberId, SubscriberName};
+
+/// Neighbours that are pinned are in different shards, so each takes an entry in a router's table.
+const MOST_PINNED_NAMED: u64 = 1 << 14;
 
 /// Consecutive subscribers on consecutive addresses, `ratio` on each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +64,41 @@ impl Ties {
     /// Each address, with some subscribers that are tied to it. An address comes once for each tie that has it.
     pub fn groups(&self) -> impl Iterator<Item = (Ipv4Addr, AddressRange)> {
         self.0.entries().iter().flat_map(|&(_, tie)| tie.groups())
+    }
+}
+
+impl Ties {
+    /// How many subscribers are tied to the shard that has the most, and to all.
+    pub fn crowding(&self, nat: &NatPlan, sharding: &Sharding) -> [usize; 2] {
+        let mut counts = vec![0; sharding.shards()];
+        for (address, subscribers) in self.groups() {
+            nat.shard_of(sharding, address)
+                .inspect(|shard| counts[shard.index()] += subscribers.len() as usize);
+        }
+        [counts.iter().copied().max().unwrap_or(0), counts.iter().sum()]
+    }
+}
+
+impl Policy {
+    /// For a router: the subscribers whose shard does not follow from the low bits of their address, each range with its shard. Where
+    /// too many are pinned to name each, that is left open.
+    pub fn displaced_subscribers(
+        &self,
+        shards: u16,
+    ) -> Result<Vec<(AddressRange, Option<ShardId>)>, SettingsError> {
+        let (ties, pins) = (Ties::new(self.ties())?, Pins::new(&self.subscribers.pinned, shards)?);
+        let pinned = pins.subscribers().without(&ties.subscribers());
+        let mut displaced = match pinned.len() {
+            ..=MOST_PINNED_NAMED => Vec::from_iter(pinned.iter().map(|it| (it.into(), pins.shard_of(it)))),
+            _ => Vec::from_iter(pinned.ranges().map(|&range| (range, None))),
+        };
+        if ties.groups().next().is_some() {
+            let settings = NatSettings { pool: self.nat.founding_pool.clone(), ..NatSettings::default() };
+            let nat = NatPlan::new(settings, self, &Addresses::default(), 1, shards)?;
+            let sharding = Sharding::new(shards, nat.pool.len(), self.nat.lanes);
+            displaced.extend(ties.groups().map(|(address, group)| (group, nat.shard_of(&sharding, address))));
+        }
+        Ok(displaced)
     }
 }
 

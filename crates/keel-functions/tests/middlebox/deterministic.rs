@@ -208,3 +208,37 @@ fn a_layout_that_cannot_work_is_refused() {
     let warnings = Plan::new(settings(&layout("ports = 10", "")), 1).unwrap().wasteful_layouts();
     assert!(warnings[0].contains("only the 8") && warnings[0].contains("`nat.port_block = 10`"));
 }
+
+#[test]
+fn a_shard_has_room_for_all_the_subscribers_that_a_layout_puts_there() {
+    let crowded = |max: usize| {
+        format!(
+            "nat = {{ pool = ['198.18.0.0/28'], pools = [{{ name = 'old', addresses = ['198.18.1.0/31'] }}] }}
+             subscribers = {{ max = {max}, classes = [{{ name = 'old', prefixes = ['100.64.0.0/22'], pool = 'old', deterministic = [
+                {{ inside = '100.64.0.0/22', external = '198.18.1.0/31', ports = 64 }}] }}] }}"
+        )
+    };
+    for (max, step) in [(2000, 1), (512, 2)] {
+        let mut rig = Rig::sharded(16, &crowded(max));
+        let refused = (0..1024).step_by(step).filter(|&host| rig.open(subscriber(host, 5000)).is_err());
+        assert_eq!(refused.count(), 0, "with room for {max}");
+    }
+}
+
+#[test]
+fn a_router_is_told_the_shard_of_each_subscriber_that_has_followed_an_address_or_is_pinned() {
+    let file = "nat = { pool = ['198.18.0.0/26'], one_to_one = [{ inside = '100.64.1.0/30', external = '198.18.0.10-198.18.0.13' }], pools = [
+            { name = 'old', addresses = ['198.18.1.0/30'] }, { name = 'small', addresses = ['198.18.2.0/30'] }] }
+         subscribers = { prefixes = ['100.64.0.0/22'], classes = [{ name = 'small', prefixes = ['100.64.2.0/25'], pool = 'small' },
+            { name = 'old', prefixes = ['100.64.0.0/24'], pool = 'old', deterministic = [{ inside = '100.64.0.0/24', external = '198.18.1.0/30' }] }] }";
+    let [plan, plain] = [file, "nat.pool = ['198.18.0.0/26']"].map(|it| Plan::new(settings(it), 16).unwrap());
+    let displaced = plan.policy().displaced_subscribers(16).unwrap();
+    assert_eq!(displaced.len(), 4 + 4 + 128);
+    for host in (0..1024).map(|it| *subscriber(it, 0).ip()) {
+        let told = displaced.iter().find(|(range, _)| range.contains(host));
+        assert_eq!(
+            told.map_or(plain.shard_of_subscriber(host), |it| it.1.unwrap()),
+            plan.shard_of_subscriber(host)
+        );
+    }
+}

@@ -8,7 +8,8 @@ use keel_lab::{Cluster, Spec};
 use nix::sys::signal::Signal;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{QUIET, TestLab, spec};
+use crate::support::sockets::UdpFlow;
+use crate::support::{QUIET, TestLab, server, spec, subscriber};
 
 const HANDED_OFF: &str = "packets_handed_off";
 const WITHOUT_ETCD: usize = 3;
@@ -205,6 +206,27 @@ fn both_sides_of_a_partition_stay_only_if_the_inside_is_steered_too() -> Result<
     expect_one_side_to_leave(lab)?;
     // IPv6 is never steered.
     expect_one_side_to_leave(TestLab::of(&Spec { direct: true, ipv6: true, ..spec(4, &[])? })?)
+}
+
+#[test]
+fn subscribers_are_steered_after_their_fixed_addresses_and_back() -> Result<()> {
+    let lab = TestLab::of(&Spec { direct: true, ..spec(3, &["node.workers=1"])? })?;
+    let open = |host| UdpFlow::open(&lab, subscriber(host, 5000), server(host, 70));
+    for (round, entries) in
+        [(0, "[{inside='100.64.0.16/28', external='198.18.0.100-198.18.0.115'}]"), (1, "[]")]
+    {
+        let file = lab.changed_config(0, &[&format!("nat.one_to_one={entries}")], "wanted.toml")?;
+        lab.keel(&["apply", "--yes", "--force", "--rejudge", &file.to_string_lossy()])?;
+        lab.wait_until_steered()?;
+        let flows = (16..32).map(open).collect::<Result<Vec<_>>>()?;
+        wait::until(&format!("hand-off to stop in round {round}"), || {
+            let before = lab.counter(HANDED_OFF)?;
+            flows.iter().try_for_each(UdpFlow::expect_alive)?;
+            ensure!(lab.counter(HANDED_OFF)? == before, "some packet was handed off");
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 fn strike_each_node(fault: Step, repair: Step) -> Result<()> {
