@@ -570,7 +570,9 @@ impl Neighbours {
                 neighbour.refresh_address(&mut *self.sockets.queues);
             }
             if let Some((bgp, mac)) = neighbour.bgp.as_mut().zip(neighbour.hop.mac) {
-                for packet in bgp.run(now, permit == Permit::Up && !is_avoided, up) {
+                let offers_bfd = permit == Permit::Up && !is_avoided;
+                // AdminDown is no failure of the path (RFC 5882, section 3.2).
+                for packet in bgp.run(now, offers_bfd, up || offers_bfd && neighbour.signs.is_turned_off) {
                     neighbour.send(&mut *self.sockets.queues, mac, neighbour.ends.ether_type(), 0, &packet);
                 }
             }

@@ -19,7 +19,7 @@ fn networks(cluster: &Cluster, side: Side) -> impl Iterator<Item = (&'static str
 pub(super) fn for_bird(cluster: &Cluster, side: Side) -> String {
     let of_family = |(family, network)| {
         format!(
-            r#"protocol kernel {{ merge paths on; {family} {{ export all; }}; }}
+            r#"protocol kernel {{ merge paths on limit 255; {family} {{ export all; }}; }}
 protocol bgp {{
     local as {asn};
     neighbor range {network} as {AUTONOMOUS_SYSTEM};
@@ -90,6 +90,7 @@ route-map nothing deny 10
 router bgp {asn}
  bgp router-id {id}
  no bgp default ipv4-unicast
+ bgp listen limit 1000
 {families}",
         asn = router_asn(side),
         id = side.router(),

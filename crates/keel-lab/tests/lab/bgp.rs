@@ -122,6 +122,29 @@ fn routes_return_to_frr_after_its_bfd_has_stalled() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_router_that_turns_bfd_off_keeps_its_routes() -> Result<()> {
+    let lab = TestLab::of(&Spec { bgp: Some(Routing::Frr), ipv6: true, ..spec(3, &[])? })?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
+    let mut vtysh = command("vtysh");
+    vtysh.arg("--vty_socket").arg(lab.cluster().site().path("orouter.frr"));
+    lab.router(Side::Outside).run(vtysh.args([
+        "-c",
+        "configure",
+        "-c",
+        "bfd",
+        "-c",
+        "profile keel",
+        "-c",
+        "shutdown",
+    ]))?;
+    lab.expect_warning("AdminDown")?;
+    // Longer than a session is first kept without BFD.
+    wait::sleep(Duration::from_secs(6))?;
+    expect_routes(&lab, &[POOL.to_owned()], &ALL)?;
+    flow.expect_alive()
+}
+
 /// Each router ends its sessions, and no node hears of that.
 #[test]
 fn routes_soon_return_after_the_links_have_failed() -> Result<()> {

@@ -27,6 +27,8 @@ const KEEPALIVE: u8 = 4;
 const ROUTE_REFRESH: u8 = 5;
 
 const CAPABILITIES: u8 = 2;
+/// In the place of the first parameter's type, it says that all their lengths take two bytes (RFC 9072).
+const EXTENDED_PARAMETERS: u8 = 255;
 const MULTIPROTOCOL: u8 = 1;
 const CAN_REFRESH: u8 = 2;
 const FOUR_BYTE_AS: u8 = 65;
@@ -142,10 +144,12 @@ impl Peering {
             return Err(malformed());
         };
         let mut capabilities = Vec::new();
-        for (_, list) in
-            items(parameters).ok_or_else(malformed)?.into_iter().filter(|it| it.0 == CAPABILITIES)
-        {
-            capabilities.extend(items(list).ok_or_else(malformed)?);
+        let parameters = match *parameters {
+            [EXTENDED_PARAMETERS, _, _, ref extended @ ..] => items(extended, 2),
+            _ => items(parameters, 1),
+        };
+        for (_, list) in parameters.ok_or_else(malformed)?.into_iter().filter(|it| it.0 == CAPABILITIES) {
+            capabilities.extend(items(list, 1).ok_or_else(malformed)?);
         }
         let all = |code| capabilities.iter().filter(move |it| it.0 == code).map(|it| it.1);
         let asn = all(FOUR_BYTE_AS).find_map(|it| it.try_into().ok()).map(u32::from_be_bytes);
@@ -230,12 +234,12 @@ fn item(kind: u8, value: &[u8]) -> Vec<u8> {
     [&[kind, value.len() as u8], value].concat()
 }
 
-fn items(mut bytes: &[u8]) -> Option<Vec<(u8, &[u8])>> {
+/// Each has its length in so many bytes.
+fn items(mut bytes: &[u8], length_bytes: usize) -> Option<Vec<(u8, &[u8])>> {
     let mut all = Vec::new();
-    while let &[kind, len, ref rest @ ..] = bytes {
-        let value;
-        (value, bytes) = rest.split_at_checked(len.into())?;
-        all.push((kind, value));
+    while let Some(&kind) = bytes.split_off_first() {
+        let len = bytes.split_off(..length_bytes)?.iter().fold(0, |len, &byte| len << 8 | usize::from(byte));
+        all.push((kind, bytes.split_off(..len)?));
     }
-    bytes.is_empty().then_some(all)
+    Some(all)
 }

@@ -1,7 +1,7 @@
 //! BGP with one router, from the node's own address on the wire.
 //!
 //! The router's BFD for that neighbour is therefore the node's own, and takes its routes away as soon as it would a static
-//! route. The node only announces, and only while that BFD is up. It reads no routes.
+//! route. The node only announces, and only while that BFD is up, or the router has turned it off on purpose. It reads no routes.
 
 mod message;
 mod session;
@@ -29,6 +29,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// For the router to bring BFD up beside a session. FRR takes up to two seconds, and may never do so if the session began just after another.
 const BFD_TIMEOUT: Duration = Duration::from_secs(4);
+/// Others damp BFD for longer, so the wait doubles up to this, and then stays at twice what the router last took.
+const LONGEST_BFD_TIMEOUT: Duration = Duration::from_secs(128);
 
 enum State {
     /// Until then.
@@ -50,6 +52,7 @@ pub(crate) struct Speaker {
     doubted_at: Option<Time>,
     /// Since when a session has been without the BFD that the node offers.
     lacks_bfd_since: Option<Time>,
+    bfd_timeout: Duration,
     /// Why the last connection ended, until another is established.
     trouble: Option<String>,
 }
@@ -65,6 +68,7 @@ impl Speaker {
             had_bfd: false,
             doubted_at: None,
             lacks_bfd_since: None,
+            bfd_timeout: BFD_TIMEOUT,
             trouble: None,
         }
     }
@@ -90,7 +94,7 @@ impl Speaker {
     /// Returns the IP packets for the router. Call it after any input, and at least at each heartbeat.
     pub fn run(&mut self, now: Time, offers_bfd: bool, has_bfd: bool) -> Vec<Vec<u8>> {
         if let Err(trouble) =
-            self.advance(now, has_bfd).and_then(|()| self.await_bfd(now, offers_bfd && !has_bfd))
+            self.advance(now, has_bfd).and_then(|()| self.await_bfd(now, offers_bfd, has_bfd))
         {
             self.connection.close(now);
             self.state = State::Idle(now + self.wait);
@@ -145,10 +149,14 @@ impl Speaker {
     }
 
     /// A router starts its BFD with a session, so only a new one can mend that.
-    fn await_bfd(&mut self, now: Time, is_lacking: bool) -> Result<(), String> {
+    fn await_bfd(&mut self, now: Time, offers_bfd: bool, has_bfd: bool) -> Result<(), String> {
+        if let Some(since) = self.lacks_bfd_since.filter(|_| has_bfd) {
+            self.bfd_timeout = (2 * now.since(since)).clamp(BFD_TIMEOUT, LONGEST_BFD_TIMEOUT);
+        }
         self.lacks_bfd_since =
-            (is_lacking && self.is_established()).then(|| self.lacks_bfd_since.unwrap_or(now));
-        if self.lacks_bfd_since.take_if(|&mut since| now.since(since) > BFD_TIMEOUT).is_some() {
+            (offers_bfd && !has_bfd && self.is_established()).then(|| self.lacks_bfd_since.unwrap_or(now));
+        if self.lacks_bfd_since.take_if(|&mut since| now.since(since) > self.bfd_timeout).is_some() {
+            self.bfd_timeout = LONGEST_BFD_TIMEOUT.min(2 * self.bfd_timeout);
             self.wait = LONGEST_WAIT;
             return Err("it has a session but no BFD with this node".into());
         }

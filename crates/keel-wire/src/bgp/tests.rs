@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use keel_state::Time;
 
 use super::session::Session;
-use super::{Peering, Speaker, is_segment};
+use super::{Peering, Speaker, State, is_segment};
 use crate::discovery::Ends;
 
 const OWN: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 2);
@@ -151,4 +151,29 @@ fn a_silent_router_is_called_again_and_again_with_a_ttl_of_255() {
     assert!(is_segment(&reply) && (0..22).all(|len| !is_segment(&reply[..len])));
     reply[8] = 254;
     assert!(!is_segment(&reply));
+}
+
+#[test]
+fn an_open_with_extended_lengths_is_taken() {
+    let mut session = opened();
+    answer(&mut session, 0, &["01 04 fde8 0009 0a000001 ff ff 0009 020006 4104 0000fde8", KEEPALIVE], None);
+    assert!(session.is_established());
+}
+
+#[test]
+fn a_router_that_is_slow_to_start_bfd_is_waited_for_longer_and_longer() {
+    let (mut speaker, mut now) = (Speaker::new(PEERING), 0);
+    speaker.state = State::Connected(established());
+    // It returns how many sessions were given up first.
+    let mut start_bfd_after = |seconds: u64| {
+        let is_in_time = |_: &u32| {
+            let began = now;
+            (0..=seconds).all(|second| {
+                now = began + second;
+                speaker.await_bfd(at(now), true, second == seconds).is_ok()
+            })
+        };
+        (0..10).find(is_in_time)
+    };
+    assert_eq!([12, 12, 1, 6].map(&mut start_bfd_after), [2, 0, 0, 1].map(Some));
 }
