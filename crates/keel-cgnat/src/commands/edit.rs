@@ -225,11 +225,15 @@ impl<const IS_ADDED: bool> ListEdit for Exclusion<IS_ADDED> {
             excluded.extend(
                 excluded.iter().all(|it| !it.contains(address)).then_some(AddressRange::from(address)),
             );
-        } else if let Some(at) = excluded.iter().position(|it| it.contains(address)) {
-            let before =
-                bits.checked_sub(1).and_then(|it| AddressRange::new(excluded[at].first(), it.into()));
-            let after = bits.checked_add(1).and_then(|it| AddressRange::new(it.into(), excluded[at].last()));
-            excluded.splice(at..=at, before.into_iter().chain(after));
+        } else {
+            let rest = |range: &AddressRange| match range.contains(address) {
+                true => [
+                    bits.checked_sub(1).and_then(|it| AddressRange::new(range.first(), it.into())),
+                    bits.checked_add(1).and_then(|it| AddressRange::new(it.into(), range.last())),
+                ],
+                false => [Some(*range), None],
+            };
+            *excluded = excluded.iter().flat_map(rest).flatten().collect();
         }
         Ok(())
     }
@@ -278,6 +282,14 @@ mod tests {
         let edit = Exclusion::<false> { address: [198, 18, 0, 2].into() };
         let after: Vec<AddressRange> = edited(&edit, "nat.exclude = ['198.18.0.0/29']").try_into().unwrap();
         assert_eq!(after, ["198.18.0.0/31", "198.18.0.3-198.18.0.7"].map(|it| it.parse().unwrap()));
+    }
+
+    #[test]
+    fn an_address_leaves_every_entry_that_excludes_it() {
+        let edit = Exclusion::<false> { address: [198, 18, 0, 1].into() };
+        let after: Vec<AddressRange> =
+            edited(&edit, "nat.exclude = ['198.18.0.0/31', '198.18.0.1']").try_into().unwrap();
+        assert_eq!(after, ["198.18.0.0".parse().unwrap()]);
     }
 
     #[test]

@@ -340,11 +340,12 @@ fn ended_for_caller<L: Layout>(
     inside: L::End,
     found: Option<(Slot, Flow<L>)>,
 ) -> Result<Option<(Slot, Flow<L>)>, DropReason> {
-    if found.is_some() {
+    // A resting tunnel that has been set aside keeps its outside key, and may have given its inside key to another.
+    if found.is_some_and(|(_, it)| !it.is_tunnel() || it.inside() == inside) {
         return Ok(found);
     }
     match mapping::find(state, Side::Inside, &Flow::opened_by(Side::Outside, headers, inside, Port::None)) {
         Some((_, other)) if middlebox.is_live(state, &other) && !other.is_closed() => Err(DropReason::NoFlow),
-        other => Ok(other),
+        other => Ok(other.or(found)),
     }
 }

@@ -16,6 +16,10 @@ pub struct Credence(u64, Duration);
 impl Plan {
     /// Whether an address's subscribers can be moved off it, while some others are `avoided` already. If not, says why.
     pub fn check_may_avoid(&self, address: Ipv4Addr, avoided: &[Ipv4Addr]) -> Result<(), &'static str> {
+        let is_excluded = self.policy().nat.exclude.iter().any(|range| range.contains(address));
+        if is_excluded && self.is_in_pool(address) {
+            return Ok(());
+        }
         // So a flood at every address cannot crowd all subscribers onto a few.
         match self.left_without(address, avoided)? {
             [left, all] if 2 * left >= all => Ok(()),

@@ -227,3 +227,47 @@ fn the_blocks_that_are_kept_for_a_range_are_not_free_for_others() {
     let usage = owner.store(shard).unwrap().derived().usage(owner.function().plan(), shard);
     assert_eq!(usage.blocks_taken, 590 + 992);
 }
+
+#[test]
+fn an_excluded_address_may_be_blackholed() {
+    let mut rig = Rig::new(POOL);
+    let plan = rig.apply(&format!("{POOL} nat.exclude = ['198.18.0.1']"));
+    let address = [198, 18, 0, 1].into();
+    assert_eq!((plan.check_may_avoid(address, &[]), plan.needed_among(&[address])), (Ok(()), vec![]));
+}
+
+#[test]
+fn a_tunnel_that_has_moved_gets_no_second_flow_when_its_former_address_becomes_its_own() {
+    let (mut rig, former) = (Rig::new(&format!("{POOL} nat.exclude = ['198.18.0.2']")), external(0));
+    rig.send(Inside, &gre(CLIENT, SERVER)).unwrap();
+    rig.apply(&format!("{POOL} nat.exclude = ['198.18.0.1']"));
+    rig.end_flows(|_| true);
+    rig.send(Inside, &gre(CLIENT, SERVER)).unwrap();
+    rig.apply(&given_to("100.64.0.7"));
+    assert_eq!(rig.send(Outside, &gre(SERVER, former)), Err(NoFlow));
+
+    // Both of its records then rest, and the caller takes the keys of both.
+    rig.end_flows(|_| true);
+    assert_eq!(rig.send(Outside, &gre(SERVER, former)), Ok(aged(&gre(SERVER, CLIENT))));
+    assert_eq!(rig.send(Inside, &gre(CLIENT, SERVER)), Ok(aged(&gre(former, SERVER))));
+    rig.end_flows(|_| true);
+    assert_eq!(rig.live_flows(), 0);
+}
+
+/// As the manual has it.
+#[test]
+fn an_address_that_is_excluded_and_cleared_first_is_soon_all_its_new_owners() {
+    let mut rig = Rig::new(&format!("{POOL} nat.exclude = ['198.18.0.2']"));
+    let had = rig.open(subscriber(8, 5000)).unwrap();
+    rig.apply(&format!("{POOL} nat.exclude = ['198.18.0.1']"));
+    rig.end_flows(|_| true);
+    assert_ne!(rig.open(subscriber(8, 5000)).unwrap().ip(), had.ip());
+    rig.apply(&given_to("100.64.0.7"));
+    for _ in 0..125 {
+        rig.wait(1.0);
+        rig.open(subscriber(8, 5000)).unwrap();
+        logged(&mut rig);
+    }
+    rig.tend_runs();
+    assert_eq!(rig.open(with_port(CLIENT, had.port())), Ok(had));
+}
