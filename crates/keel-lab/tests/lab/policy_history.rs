@@ -246,6 +246,9 @@ fn no_command_denies_a_trial_that_a_restored_etcd_has_lost() -> Result<()> {
         assert!(error.contains("keel restore-map"), "{words:?}: {error}");
     }
     wait::until("etcd to be mended", || lab.keel(&["restore-map"]))?;
+    lab.keel(&["grant", "desk", &lab.cluster().site().path("desk").to_string_lossy()])?;
+    let audited = lab.keel(&["audit-log"])?;
+    assert!([": restore-map", ": grant desk"].iter().all(|it| audited.contains(it)), "{audited}");
     lab.keel(&["policy", "confirm"]).map(drop)
 }
 

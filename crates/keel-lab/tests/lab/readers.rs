@@ -70,7 +70,9 @@ fn a_read_only_key_can_look_and_not_touch_and_commands_are_recorded() -> Result<
 
     let log: Value = serde_json::from_str(&lab.keel(&["audit-log", "--json"])?)?;
     for (at, (reader, command)) in
-        [(None, "apply "), (None, "flows kill"), (Some("désk"), &who)].into_iter().enumerate()
+        [(None, "grant "), (None, "apply "), (None, "flows kill"), (Some("désk"), &who)]
+            .into_iter()
+            .enumerate()
     {
         let entry = &log["commands"][at];
         assert!(entry["command"].as_str().is_some_and(|it| it.starts_with(command)), "{log}");

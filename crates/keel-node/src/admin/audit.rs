@@ -14,11 +14,13 @@ use super::client::ask;
 use super::gather::ROUND;
 use super::{Client, Request, Response};
 use crate::caller;
+use crate::config::Config;
 use crate::output::complain;
 use crate::process::user_name;
 
 /// For two disks to have an entry.
 const PATIENCE: Duration = Duration::from_secs(2);
+const NOT_RECORDED: &str = "warning: no node has confirmed that this command is in its audit log";
 const LONGEST_USER: usize = 256;
 
 /// One run of a command, by its own account.
@@ -79,6 +81,14 @@ impl Client {
         }
     }
 
+    /// The same for a command that needs no running node.
+    pub async fn record_command_if_found(config: &Config) {
+        match Self::find(config).await {
+            Ok(client) => client.record_command().await,
+            Err(_) => complain(NOT_RECORDED),
+        }
+    }
+
     /// The same for what a node does by itself.
     pub(crate) async fn record_action(&self, user: &str, action: &str) {
         self.record(Invocation { id: rand::random(), user: user.to_owned(), command: action.to_owned() })
@@ -98,7 +108,7 @@ impl Client {
             }
         }
         if disks == 0 {
-            complain("warning: no node has confirmed that this command is in its audit log");
+            complain(NOT_RECORDED);
         }
     }
 }

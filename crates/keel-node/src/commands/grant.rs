@@ -8,8 +8,10 @@ use keel_seal::Reader;
 use toml::Table;
 
 use super::{as_file, new_file};
+use crate::admin::Client;
 use crate::config::Config;
 use crate::output::say;
+use crate::process::block_on;
 
 const CONFIG_FILE: &str = "keel.toml";
 const KEY_FILE: &str = "read-only.key";
@@ -26,6 +28,15 @@ pub struct Grant {
 impl Grant {
     /// Runs the command. The cluster need not be running.
     pub fn run(&self, config: &Config) -> Result<()> {
+        self.write_files(config)?;
+        block_on(async {
+            Client::record_command_if_found(config).await;
+            Ok(())
+        })
+    }
+
+    /// All of it but for the audit log.
+    pub fn write_files(&self, config: &Config) -> Result<()> {
         let Self { name, folder } = self;
         let key = config.key.file_for(name).context("only the cluster key can make a read-only one")?;
         ensure!(

@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::admin::{Recall, Repairs, addresses_to_ask};
+use crate::admin::{Client, Recall, Repairs, addresses_to_ask};
 use crate::config::Config;
 use crate::output::say;
 use crate::process::block_on;
@@ -34,6 +34,7 @@ impl RestoreMap {
             etcd.check_for_strays().await?;
             let read = async || etcd.read().await.with_context(|| config.etcd_unreachable());
             let recall = ask_everyone(config, &read().await?).await;
+            Client::record_command_if_found(config).await;
             let mut mended = loop {
                 let stored = read().await?;
                 ensure!(

@@ -11,6 +11,7 @@ use keel_etcd::Etcd;
 use tokio::time::{sleep, timeout};
 
 use super::consent::Consent;
+use crate::admin::Client;
 use crate::config::{Config, EtcdHost};
 use crate::etcd_guard::{Survey, Word};
 use crate::fence_agent::{self, Power};
@@ -46,6 +47,7 @@ impl ResumeEtcd {
         }
         self.consent.ask()?;
         block_on(async {
+            Client::record_command_if_found(config).await;
             // The operator may have taken minutes to answer.
             ensure!(self.examine(host).await? == word, "a disk has changed meanwhile, so run this again");
             let given = word.give(&host.etcd.data_dir)?;

@@ -289,7 +289,7 @@ fn copies_of_a_file_with_a_table_of_ports_and_an_own_address_for_metrics_work() 
     let grant = <keel_node::commands::Grant as clap::Args>::augment_args(clap::Command::new("grant"));
     let matches = grant.get_matches_from(["grant", "desk", desk.to_str().unwrap()]);
     let grant = <keel_node::commands::Grant as clap::FromArgMatches>::from_arg_matches(&matches).unwrap();
-    grant.run(&Config::load_without_keys(&like).unwrap()).unwrap();
+    grant.write_files(&Config::load_without_keys(&like).unwrap()).unwrap();
     Config::load(&desk.join("keel.toml")).unwrap();
     fs::remove_dir_all(&init.folder).unwrap();
 }
