@@ -19,7 +19,7 @@ use crate::{
 /// No card hashes a VLAN, so an address has one lane in all of these. Many more with the same few addresses would crowd a few shards.
 const MOST_REALMS_IN_LANES: usize = 32;
 
-const FIRST_WITH_ROUTES: Format = Format::of_runtime(17);
+const FORMAT_17: Format = Format::of_runtime(17);
 
 /// One version of those settings, for the whole cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,6 +123,9 @@ pub(crate) struct Nat {
     pub founding_pool: Vec<AddressRange>,
     /// Of every pool. Nothing is ever taken out of this, since flows and the log of blocks may still name it.
     pub added: Vec<(AddressRange, ShardId)>,
+    /// Long runs of those that are each in the shard which this subscriber's address alone would give.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub followed: Vec<OneToOne>,
     /// Of either kind. No subscriber is put on these.
     pub retired: Vec<AddressRange>,
     /// Those of the retired ones that were last in one of `pools`, until they are released. Their subscribers may stay on them.
@@ -233,6 +236,7 @@ impl Policy {
                 pool: Some(nat.pool.clone()).filter(|written| nat.enabled && *written != pool.to_vec()),
                 founding_pool,
                 added: Vec::new(),
+                followed: Vec::new(),
                 retired: Vec::new(),
                 retired_from: Vec::new(),
                 released: Vec::new(),
@@ -266,6 +270,7 @@ impl Policy {
         self.nat =
             Nat { pool: None, founding_pool: pool, pools, exclude, added, retired, released, ..self.nat };
         self.former_routes.clear();
+        self.nat.followed.clear();
         self.subscribers.classes.clear();
         self.nat.forwards.clear();
         self.nat.one_to_one.clear();
@@ -288,10 +293,18 @@ impl Policy {
 
     /// The same without what a cluster that uses `format` cannot store, and can do without.
     pub fn in_format(mut self, format: Format) -> Self {
-        if !format.includes(FIRST_WITH_ROUTES) {
-            (self.nat.pool, self.former_routes) = (None, Vec::new());
+        if !format.includes(FORMAT_17) {
+            (self.nat.pool, self.nat.followed, self.former_routes) = Default::default();
         }
         self
+    }
+
+    /// For reckoning its length: the same without the shards of the addresses that follow subscribers.
+    pub fn without_followed(&self) -> Self {
+        let (mut policy, followed) =
+            (self.clone(), Addresses::union(self.nat.followed.iter().map(|it| it.external)));
+        policy.nat.added.retain(|(range, _)| !followed.covers(range));
+        policy
     }
 
     pub(crate) fn is_dealt_for_ipv6(&self) -> bool {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use jiff::Timestamp;
 use keel_functions::{
-    AddressRange, BlockEvent, Checkpoint, Era, Extent, Happening, LogEntry, Plan, Serial, Stretch,
+    AddressRange, BlockEvent, Checkpoint, Era, Extent, Followers, Happening, LogEntry, Plan, Serial, Stretch,
     SubscriberName,
 };
 use keel_state::{ShardId, Since};
@@ -88,6 +88,9 @@ struct CheckpointLine {
     /// More of them, in a cluster with lanes.
     #[serde(default, skip_serializing_if = "Since::<16>::omits", deserialize_with = "Since::<16>::read")]
     stretch: Option<Stretch>,
+    /// And more, in one with long runs of 1:1 NAT.
+    #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
+    followers: Vec<Followers>,
     first_port: u16,
     port_block: u32,
     /// `cluster.shards`, or 0 where an earlier version wrote the line.
@@ -120,7 +123,7 @@ pub(super) fn write(
         }) => {
             let era = Some(era).filter(|&era| era != Era::first(last.log_ms));
             let [first_port, last_port] = plan.first_block().context("there are no blocks")?;
-            let (addresses, stretch) = plan.addresses_in_short(shard);
+            let (addresses, stretch, followers) = plan.addresses_in_short(shard);
             serde_json::to_vec(&CheckpointLine {
                 checkpoint: timestamp(time_ms),
                 log: last.log_ms,
@@ -132,6 +135,7 @@ pub(super) fn write(
                 peers_ahead_ms,
                 addresses,
                 stretch,
+                followers,
                 first_port,
                 port_block: u32::from(last_port - first_port) + 1,
                 shards: plan.shards(),
@@ -337,13 +341,14 @@ impl CheckpointLine {
     }
 
     /// All that says which blocks the shard had.
-    fn blocks(&self) -> (&[AddressRange], Option<&Stretch>, u16, u32) {
-        (&self.addresses, self.stretch.as_ref(), self.first_port, self.port_block)
+    fn blocks(&self) -> (&[AddressRange], Option<&Stretch>, &[Followers], u16, u32) {
+        (&self.addresses, self.stretch.as_ref(), &self.followers, self.first_port, self.port_block)
     }
 
     fn has(&self, address: Ipv4Addr) -> bool {
         self.addresses.iter().any(|range| range.contains(address))
             || self.stretch.as_ref().is_some_and(|stretch| stretch.contains(address))
+            || self.followers.iter().any(|followers| followers.contains(address))
     }
 
     /// The first and the last port of the shard's block that `external` is in, if there is one.

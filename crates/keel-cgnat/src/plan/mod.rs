@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
+use keel_etcd::MOST_POLICY_TEXT;
 use keel_functions::{CollectorProtocol, Occupancy, Placement, Settings};
 use keel_node::config::policy;
 use keel_node::function::{self, Policy};
@@ -138,24 +139,26 @@ impl function::Plan for NodePlan {
     fn steps_to(&self, wanted: &dyn function::Plan, format: Format) -> Result<Vec<Policy>> {
         let mut steps = keel_functions::Policy::steps(&self.plan, within(wanted))?;
         steps.iter_mut().for_each(|step| step.note_first_sessions(self.plan.policy(), calendar_ms()));
-        let mut steps = Vec::from_iter(steps.into_iter().map(|step| Policy::of(&step.in_format(format))));
-        steps.iter_mut().for_each(|step| step.cluster = self.policy.cluster);
-        steps.last_mut().expect("there is always one").cluster = wanted.policy().cluster;
-        // What compression saves on the addresses is not counted on.
+        let steps = Vec::from_iter(steps.into_iter().map(|step| step.in_format(format)));
+        // What compression saves on the addresses is not counted on, but for those that follow a rule.
         let [as_text, stored] = policy::lengths(wanted.policy());
         let [was_text, was_stored] = policy::lengths(&self.policy_of_file());
         for (at, step) in steps.iter().enumerate() {
             // A step before the last has the old rules.
             let saved = if at + 1 < steps.len() { was_text - was_stored } else { as_text - stored };
-            let bytes = policy::text(step)
-                .len()
-                .saturating_sub(saved + step.settings["nat"]["released"].to_string().len());
+            let (others, mut counted) = (step.without_followed(), Policy::of(step));
+            let released = counted.settings["nat"]["released"].take().to_string().len();
+            let [text_bytes, bytes] = policy::lengths(&counted);
+            let bytes = bytes.max(policy::text(&Policy::of(&others)).len().saturating_sub(saved + released));
             ensure!(
-                bytes <= MOST_BYTES_GROWN,
-                "with all the addresses that were ever added to `nat.pool`, the policy would take {bytes} bytes in etcd, and may take \
-                 {MOST_BYTES_GROWN}; add fewer, or shorten `firewall.rules`"
+                bytes <= MOST_BYTES_GROWN && text_bytes <= MOST_POLICY_TEXT,
+                "with all the addresses that were ever added to `nat.pool`, the policy would take {bytes} bytes in etcd and \
+                 {text_bytes} as text, and may take {MOST_BYTES_GROWN} and {MOST_POLICY_TEXT}; add fewer, or shorten `firewall.rules`"
             );
         }
+        let mut steps = Vec::from_iter(steps.iter().map(Policy::of));
+        steps.iter_mut().for_each(|step| step.cluster = self.policy.cluster);
+        steps.last_mut().expect("there is always one").cluster = wanted.policy().cluster;
         Ok(steps)
     }
 

@@ -195,3 +195,24 @@ fn a_new_version_avoids_a_blackholed_address_from_the_start_unless_that_has_been
     first.downcast::<NodePlan>().avoided().clear();
     assert!(!excluded(next.for_worker()));
 }
+
+#[test]
+fn as_many_one_to_one_addresses_as_are_promised_fit_the_policy_and_leave_checkpoints_short() {
+    let base = "subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = ['198.18.0.0/24']\n\
+                nat.pools = [{ name = 'static', addresses = ['198.21.0.0/16'] }]";
+    let paired =
+        format!("{base}\nnat.one_to_one = [{{ inside = '100.80.0.0/16', external = '198.21.0.0/16' }}]");
+    let mut running = file("'198.18.0.0/24'");
+    for wanted in [&paired, base] {
+        running = running
+            .with_policy(running.steps_to(&*plan_of(wanted, 2), FORMAT).unwrap().last().unwrap())
+            .unwrap();
+        let (plan, shard) = (within(&*running), ShardId(1));
+        let (ranges, _, followers) = plan.addresses_in_short(shard);
+        assert!(ranges.len() < 10, "{} ranges", ranges.len());
+        for address in (std::net::Ipv4Addr::new(198, 20, 255, 0)..).take(70_000).step_by(37) {
+            let is_named = followers.iter().any(|it| it.contains(address));
+            assert_eq!(is_named, plan.shard_of_external(address) == Some(shard), "{address}");
+        }
+    }
+}

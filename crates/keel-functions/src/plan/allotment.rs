@@ -135,6 +135,7 @@ impl Plan {
 
     fn allot_pools(&self, default: &Addresses, known: &Addresses) -> Policy {
         let (mut policy, pinned) = (self.policy().clone(), self.pins.subscribers());
+        policy.nat.followed = self.followed_runs();
         // They are in the shards of their addresses, and cannot be pinned to others.
         let known = &Addresses::union([known.to_vec(), self.ties.subscribers().to_vec()].concat());
         let mut deal = Deal::new(self, default, policy.nat.added.len());

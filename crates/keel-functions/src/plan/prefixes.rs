@@ -3,7 +3,7 @@
 use ipnet::{Ipv4Net, Ipv4Subnets};
 use keel_state::ShardId;
 
-use super::{Plan, Stretch};
+use super::{Followers, Plan, Stretch};
 use crate::AddressRange;
 
 /// A stretch takes as much room as so many ranges, beside those of its pool.
@@ -30,16 +30,18 @@ impl Plan {
             .collect()
     }
 
-    /// The same as [`addresses_of`](Self::addresses_of), with the founding ones as a stretch if that is shorter.
-    pub fn addresses_in_short(&self, shard: ShardId) -> (Vec<AddressRange>, Option<Stretch>) {
-        let short = self.nat.as_ref().and_then(|nat| {
+    /// The same as [`addresses_of`](Self::addresses_of), with the founding ones as a stretch if that is shorter, and those that
+    /// followed subscribers by their rule.
+    pub fn addresses_in_short(&self, shard: ShardId) -> (Vec<AddressRange>, Option<Stretch>, Vec<Followers>) {
+        let (founding, (followers, added)) = (self.prefixes_of(shard), self.added_in_short(shard));
+        let stretch = self.nat.as_ref().and_then(|nat| {
             let (numbers, pool) = (self.sharding.addresses_of(shard), nat.pool.addresses().to_vec());
             let ends = [numbers.start, numbers.end - 1].map(|number| nat.pool.get(number));
             let stretch = Stretch { lanes: nat.pool.lanes()?, pool, ends };
-            let is_shorter = stretch.pool.len() + RANGES_IN_STRETCH < self.prefixes_of(shard).len();
-            is_shorter.then(|| (AddressRange::runs(nat.added_to(shard)), Some(stretch)))
+            (stretch.pool.len() + RANGES_IN_STRETCH < founding.len()).then_some(stretch)
         });
-        short.unwrap_or_else(|| (self.addresses_of(shard), None))
+        let founding = founding.into_iter().filter(|_| stretch.is_none()).map(AddressRange::from);
+        (founding.chain(added).collect(), stretch, followers)
     }
 
     /// All the addresses that a shard has ever had, those that were added or retired included.
