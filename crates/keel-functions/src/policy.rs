@@ -8,7 +8,6 @@ use keel_state::{Format, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
-use crate::plan::FormerTimeouts;
 use crate::settings::{Pin, Placement};
 use crate::{
     AddressRange, Bypass, ClassSettings, Filtering, FirewallSettings, Forward, Gateway, Ipv6Settings,
@@ -46,6 +45,22 @@ pub struct Policy {
     /// Prefixes that it no longer lists in that form, and that open flows may need a route for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) former_routes: Vec<IpNet>,
+}
+
+/// The timeouts of earlier policies, which tell a late RADIUS message when a flow was last used.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct FormerTimeouts {
+    /// By the calendar. The policies before then had no room for sessions, and remembered nothing.
+    pub known_since_ms: u64,
+    /// Any subscriber may have had any of them. The latest come first.
+    pub values: Vec<Timeouts>,
+}
+
+impl FormerTimeouts {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

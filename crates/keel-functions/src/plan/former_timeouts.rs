@@ -2,10 +2,10 @@
 //! policy may have had another then. So a policy that has room for sessions also remembers its former timeouts.
 
 use keel_state::ShardTime;
-use serde::{Deserialize, Serialize};
 
 use super::{IdleTimeouts, Plan, SettingsError};
-use crate::{Flow, Layout, Policy, Timeouts};
+use crate::policy::FormerTimeouts;
+use crate::{Flow, Layout, Policy};
 
 /// Sets of timeouts, beside those of the policy just before.
 const MOST_REMEMBERED: usize = 16;
@@ -14,21 +14,7 @@ const ROLLOUT_MS: i64 = 60_000;
 /// A new owner's clock may be a little behind the last one's.
 const CLOCK_SLACK_MS: i64 = 2000;
 
-/// The part of a [`Policy`] that has them.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct FormerTimeouts {
-    /// By the calendar. The policies before then had no room for sessions, and remembered nothing.
-    known_since_ms: u64,
-    /// Any subscriber may have had any of them. The latest come first.
-    values: Vec<Timeouts>,
-}
-
 impl FormerTimeouts {
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-
     pub(super) fn compile(&self) -> Result<Vec<IdleTimeouts>, SettingsError> {
         self.values.iter().map(|it| IdleTimeouts::new("former_timeouts", it)).collect()
     }
