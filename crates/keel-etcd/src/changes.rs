@@ -88,11 +88,12 @@ impl LocalMember {
         })
     }
 
-    /// The nodes, without the map, which may be large.
-    pub async fn registrations(&self) -> Result<Vec<Registration>, Error> {
+    /// The nodes of the cluster with this name, without the map, which may be large.
+    pub async fn registrations(&self, cluster: &str) -> Result<Vec<Registration>, Error> {
         let (mut client, all) = (self.client.clone(), Some(GetOptions::new().with_prefix()));
-        let answer = in_time(async { Ok(client.get(self.layout.nodes(), all).await?) }).await?;
-        Ok(self.layout.decode(answer.kvs())?.registrations)
+        let layout = Layout::new(cluster);
+        let answer = in_time(async { Ok(client.get(layout.nodes(), all).await?) }).await?;
+        Ok(layout.decode(answer.kvs())?.registrations)
     }
 
     /// Makes a change, as the leader. `peer_url` gives that of a server.

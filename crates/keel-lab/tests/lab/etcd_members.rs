@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use keel_lab::Spec;
 use keel_lab::cluster::{EtcdDisk, node_name};
-use keel_lab::system::{command, wait};
+use keel_lab::system::{Daemon, command, wait};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -80,6 +80,24 @@ fn a_spare_stands_in_for_a_dead_member_so_that_etcd_outlasts_the_next() -> Resul
     expect_members(&lab, &[0, 1, 2])?;
     lab.wait_until_settled()?;
     expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn the_members_follow_a_cluster_that_is_rebuilt_under_another_name() -> Result<()> {
+    let lab = TestLab::up(4, &[SOON, SHORT_REST])?;
+    let cluster = lab.cluster();
+    cluster.stop(3)?;
+    lab.keel(&["forget", "n3", "--yes", "--wait", "0"])?;
+    for node in 0..4 {
+        let renamed = lab.changed_config(node, &["cluster.name=second"], "new.toml")?;
+        std::fs::rename(renamed, cluster.config_file(node))?;
+    }
+    Daemon::signal_all(&Vec::from_iter((0..3).map(|node| cluster.node_daemon(node))), Signal::SIGKILL)?;
+    lab.keel(&["create", "--yes"])?;
+    (0..4).try_for_each(|node| cluster.start_stopped(node))?;
+    lab.wait_until_settled()?;
+    lab.kill_and_wait(2)?;
+    expect_members(&lab, &[0, 1, 3])
 }
 
 /// As when a node's address is on a loopback, behind routed links.

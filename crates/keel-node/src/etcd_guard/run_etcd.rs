@@ -58,7 +58,7 @@ impl RunEtcd {
             start_logging();
             supervisor::belong_to(parent, self.attend.map_or(c"keel-supervisor", |_| c"keel-attendant"))?;
             let Some(member) = self.attend else { supervisor::run(parent, config) };
-            return block_on(attendant::run(EtcdHost::load(config)?, member));
+            return block_on(attendant::run(config, member));
         }
         let host = EtcdHost::load(config)?;
         let command = [command_line(&host), self.arguments].concat();

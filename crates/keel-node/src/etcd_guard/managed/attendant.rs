@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use keel_cluster::Registration;
@@ -40,11 +41,12 @@ const PASSED_OVER_FOR: u32 = 10;
 const TIME_TO_ELECT: Duration = Duration::from_secs(3);
 
 /// Attends to the process `member`. Its standard input is the listener for other servers' calls.
-pub async fn run(host: EtcdHost, member: u32) -> Result<()> {
+pub async fn run(config: &Path, member: u32) -> Result<()> {
+    let host = EtcdHost::load(config)?;
     let listener = TcpListener::from_std(std::io::stdin().as_fd().try_clone_to_owned()?.into())?;
     let endpoint = host.url(EtcdPort::Clients, host.node.address);
     let etcd = LocalMember::new(&endpoint, host.tls.as_ref(), &host.cluster.name).await?;
-    let attendant = Arc::new(Attendant { host, etcd, seen: Mutex::default() });
+    let attendant = Arc::new(Attendant { host, config: config.to_owned(), etcd, seen: Mutex::default() });
     let answering = attendant.clone();
     tokio::spawn(report::serve(listener, move || {
         let attendant = answering.clone();
@@ -64,6 +66,7 @@ pub async fn run(host: EtcdHost, member: u32) -> Result<()> {
 
 struct Attendant {
     host: EtcdHost,
+    config: PathBuf,
     etcd: LocalMember,
     seen: Mutex<Seen>,
 }
@@ -82,6 +85,10 @@ struct Memory {
     learners: BTreeMap<u64, (Ipv4Addr, Instant)>,
     refusal: String,
     progress: Option<Progress>,
+    /// When the node's file was last changed, and its `cluster.name`.
+    named: Option<(SystemTime, String)>,
+    /// The last of those names that had nodes.
+    cluster: Option<String>,
 }
 
 impl Attendant {
@@ -160,7 +167,7 @@ impl Attendant {
         if !own.leads() || own.rosters()?.logged != *roster {
             return None;
         }
-        let mut servers = self.servers(roster, &self.etcd.registrations().await.ok()?);
+        let mut servers = self.servers(roster, &self.nodes(memory).await?);
         let others = servers.iter().map(|it| it.address).filter(|&server| roster.seat(server).is_none());
         let spares = report::ask(&self.host, others).await.given.into_iter();
         let spares =
@@ -189,6 +196,24 @@ impl Attendant {
             }
         }
         Some(true)
+    }
+
+    /// A rebuild may give the cluster another name while the member runs on. The file has it before the new cluster has nodes.
+    async fn nodes(&self, memory: &mut Memory) -> Option<Vec<Registration>> {
+        if let Ok(changed_at) = self.config.metadata().and_then(|it| it.modified())
+            && memory.named.as_ref().is_none_or(|(read, _)| *read != changed_at)
+            && let Ok(host) = EtcdHost::load_without_keys(&self.config)
+        {
+            memory.named = Some((changed_at, host.cluster.name));
+        }
+        let cluster = memory.cluster.get_or_insert_with(|| self.host.cluster.name.clone());
+        if let Some((_, name)) = memory.named.as_ref().filter(|(_, name)| name != cluster)
+            && !self.etcd.registrations(name).await.ok()?.is_empty()
+        {
+            info!("etcd's members now follow the servers of the cluster {name}");
+            cluster.clone_from(name);
+        }
+        self.etcd.registrations(cluster).await.ok()
     }
 
     async fn judge_members(
