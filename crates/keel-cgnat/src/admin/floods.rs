@@ -29,7 +29,7 @@ pub(crate) struct Hold {
     pub address: Ipv4Addr,
     /// Of its announcement. No two nodes need agree on the time of day.
     pub left: Duration,
-    /// For the routers to follow its withdrawal.
+    /// What is left of the time for the routers to follow its withdrawal.
     pub rest: Duration,
 }
 

@@ -45,8 +45,12 @@ impl Blackholes {
         is_news
     }
 
+    /// Each with what is left of its rest, so that a node which has released one does not begin that again.
     pub fn list(&self, now: Instant) -> Vec<Hold> {
-        let hold = |(&address, it): (_, &Blackhole)| Hold { address, left: it.ends - now, rest: it.rest };
+        let hold = |(&address, it): (_, &Blackhole)| {
+            let rested = self.complete_since.map_or(Duration::ZERO, |since| now - it.ends.max(since));
+            Hold { address, left: it.ends - now, rest: it.rest.saturating_sub(rested) }
+        };
         self.all.iter().map(hold).collect()
     }
 
@@ -96,6 +100,24 @@ mod tests {
             assert!(holes.release(at(second), is_node_missing).is_empty() && holes.avoided() == [ADDRESS]);
         }
         assert_eq!(holes.release(at(510), false), [ADDRESS]);
+    }
+
+    /// As after a pause, in which one has missed the other. Other floods give them news to tell all the time.
+    #[test]
+    fn nodes_that_release_an_address_at_different_times_do_not_teach_it_to_each_other_for_good() {
+        let (mut nodes, began) = ([(); 2].map(|()| Blackholes::default()), Instant::now());
+        nodes.iter_mut().for_each(|it| _ = it.add(began, HOLD, true));
+        for second in 0..=77 {
+            for teller in 0..2 {
+                let now = began + Duration::from_millis(1000 * second + 500 * teller as u64);
+                nodes[teller].release(now, teller == 1 && (62..66).contains(&second));
+                for hold in nodes[teller].list(now) {
+                    nodes[1 - teller].add(now + Duration::from_millis(5), hold, true);
+                }
+            }
+            let avoiding = nodes.iter().filter(|it| it.avoided() == [ADDRESS]).count();
+            assert!(second == 76 || avoiding == if second < 76 { 2 } else { 0 }, "{avoiding} at {second} s");
+        }
     }
 
     #[test]
