@@ -51,6 +51,15 @@ fn an_excluded_address_that_an_earlier_release_let_go_comes_back() {
 }
 
 #[test]
+fn a_small_pool_is_announced_with_its_spare_addresses() {
+    let small = "nat.pools = [{ name = 'small', addresses = ['198.18.4.0/31'] }]
+        subscribers.classes = [{ name = 'small', prefixes = ['100.64.0.9'], pool = 'small' }]";
+    let plan = applied(&founded(POOL), &format!("{POOL}{small}"));
+    assert!(!plan.is_in_pool([198, 18, 4, 1].into()));
+    assert_eq!(routes(&plan), "198.18.0.0/24 198.18.4.0/31");
+}
+
+#[test]
 fn neighbours_are_announced_as_they_were_written_from_the_first_step_on() {
     let three = "nat.pool = ['198.18.0.0/24', '198.18.2.0/24', '198.18.3.0/24']";
     let steps = steps(&founded(POOL), three);
