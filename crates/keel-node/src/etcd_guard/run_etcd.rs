@@ -4,6 +4,7 @@
 //! a spare.
 
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::Result;
 use keel_etcd::{Membership, Tls};
@@ -112,7 +113,29 @@ fn command_line(host: &EtcdHost) -> Vec<String> {
             words.push(format!("--{side}client-cert-auth"));
         }
         // etcd calls its peers from whichever address the route gives, and a certificate names only `node.address`.
-        words.push("--experimental-peer-skip-client-san-verification".to_owned());
+        let version = Command::new("etcd").arg("--version").output().map(|it| it.stdout).unwrap_or_default();
+        let prefix = experimental_prefix(&String::from_utf8_lossy(&version));
+        words.push(format!("--{prefix}peer-skip-client-san-verification"));
     }
     words
+}
+
+/// What that flag begins with, by the output of `etcd --version`. Only 3.6 knows it both with and without.
+fn experimental_prefix(version: &str) -> &'static str {
+    let numbers = version.lines().find_map(|line| line.strip_prefix("etcd Version: ")).unwrap_or_default();
+    let numbers = Vec::from_iter(numbers.split('.').map_while(|it| it.parse::<u32>().ok()));
+    if numbers[..] >= [3, 6][..] { "" } else { "experimental-" }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_flag_is_spelt_as_the_installed_etcd_knows_it() {
+        let is_experimental = |version| {
+            !super::experimental_prefix(&format!("etcd Version: {version}\nGo Version: go1.19.8\n"))
+                .is_empty()
+        };
+        assert!(["3.4.23", "3.5.16", ""].into_iter().all(is_experimental));
+        assert!(!["3.6.0", "3.7.0-rc.1", "3.10.2", "4.0.0"].into_iter().any(is_experimental));
+    }
 }
