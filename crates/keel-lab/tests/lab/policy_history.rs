@@ -65,7 +65,9 @@ fn changes_are_listed_confirmed_and_rolled_back_with_no_flow_lost() -> Result<()
     apply(&lab, &["subscribers.prefixes=['100.64.0.0/11']"], &["--rejudge"])?;
     let error = apply(&lab, &[], &["--confirm-within", "1h"]).expect_err("undoing it would end flows");
     assert!(error.to_string().contains("could not undo"), "{error}");
-    Ok(())
+    apply(&lab, &[], &[])?;
+    assert!(refusal(&["policy", "rollback", "--yes"]).contains("--rejudge"));
+    [&old, &new].into_iter().try_for_each(UdpFlow::expect_alive)
 }
 
 #[test]
