@@ -1,35 +1,40 @@
 //! What is asked of a flow that [sleeps](Flow::is_asleep): the key by which a new flow finds it, and for how long its port has been idle.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
 
 use keel_state::ShardTime;
 
-use crate::{Flow, Layout};
+use crate::{Flow, Layout, SubscriberId};
 
 /// How long after its deadline a flow may still pass a packet (rule 9).
 pub(crate) const LATEST_MS: i32 = 1000;
 
-/// Sleepers lie together by their external address, which is zero if they have none, and then by their subscriber, port and protocol.
-/// The top byte spreads them over the store's parts.
-pub(crate) fn key(address: Ipv4Addr, subscriber: u64, port: u16, protocol: u8) -> u128 {
-    let spread = match address.is_unspecified() {
-        true => (subscriber.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8,
-        false => address.octets().into_iter().fold(0, u8::wrapping_add),
-    };
-    u128::from(spread) << 120
-        | u128::from(address.to_bits()) << 88
-        | u128::from(subscriber) << 24
-        | u128::from(port) << 8
+const SUBSCRIBER_SHIFT: u32 = u8::BITS;
+const ADDRESS_SHIFT: u32 = SUBSCRIBER_SHIFT + u64::BITS;
+
+/// Sleepers lie together by their external address, which is zero if they have none, then by their subscriber, and then by the protocol of their port.
+pub(crate) fn key(address: Ipv4Addr, subscriber: SubscriberId, protocol: u8) -> u128 {
+    u128::from(address.to_bits()) << ADDRESS_SHIFT
+        | u128::from(subscriber.to_bits()) << SUBSCRIBER_SHIFT
         | u128::from(protocol)
 }
 
-/// Whether two keys have the same external address and subscriber.
-pub(crate) fn have_one_holder(one: u128, other: u128) -> bool {
-    one >> 24 == other >> 24
+/// The external address and the subscriber.
+pub(crate) fn holder_in(key: u128) -> (Ipv4Addr, SubscriberId) {
+    (
+        Ipv4Addr::from_bits((key >> ADDRESS_SHIFT) as u32),
+        SubscriberId::from_bits((key >> SUBSCRIBER_SHIFT) as u64),
+    )
 }
 
-pub(crate) fn external_in(key: u128) -> SocketAddrV4 {
-    SocketAddrV4::new(Ipv4Addr::from_bits((key >> 88) as u32), (key >> 8) as u16)
+/// The keys that have the same of both.
+pub(crate) fn keys_of_holder(key: u128) -> RangeInclusive<u128> {
+    key & !0xff..=key | 0xff
+}
+
+pub(crate) fn keys_on(address: Ipv4Addr) -> RangeInclusive<u128> {
+    key(address, SubscriberId::from_bits(0), 0)..=key(address, SubscriberId::from_bits(!0), !0)
 }
 
 impl<L: Layout> Flow<L> {
@@ -47,8 +52,8 @@ impl<L: Layout> Flow<L> {
     #[cold]
     #[inline(never)]
     pub(crate) fn key_as_sleeper(self) -> u128 {
-        let external = self.as_ipv4().external();
-        let address = if self.is_translated() { *external.ip() } else { Ipv4Addr::UNSPECIFIED };
-        key(address, self.subscriber().to_bits(), external.port(), self.protocol_of_port() as u8)
+        let address =
+            if self.is_translated() { *self.as_ipv4().external().ip() } else { Ipv4Addr::UNSPECIFIED };
+        key(address, self.subscriber(), self.protocol_of_port() as u8)
     }
 }

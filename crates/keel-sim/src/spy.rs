@@ -4,11 +4,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use etherparse::Ipv4HeaderSlice;
-use keel_functions::{DropReason, Flow, Layout, Middlebox, Note, Occupancy, Parsed, State};
+use keel_functions::{DropReason, Flow, Layout, Middlebox, Note, Occupancy, Parsed, State, most_walked};
 use keel_state::testing::table_of;
 use keel_state::{
     Added, BurstFunction, Classified, Due, Exit, Expired, Fate, Format, InPlace, NetworkFunction, PacketRef,
-    Plain, Record, ShardId, ShardTime, Side, Slot, Timeout,
+    Plain, Record, ShardId, ShardTime, Side, Slot, Time, Timeout,
 };
 use zerocopy::IntoBytes;
 
@@ -82,6 +82,8 @@ pub struct Spy<L> {
     traffic: Traffic,
     old: Option<Boundaries>,
     reserve: Option<TableReserve>,
+    /// The time of the last round, its packets so far, and the records that were read in lists for those.
+    round: (Time, usize, u64),
 }
 
 impl<L: Layout> Spy<L> {
@@ -95,7 +97,28 @@ impl<L: Layout> Spy<L> {
             traffic: setup.traffic,
             old: setup.old,
             reserve: setup.bulk.map(|bulk| TableReserve::new(bulk.slots, bulk.subscribers)),
+            round: Default::default(),
         }
+    }
+
+    /// Fails if a round reads more records than its packets allow, whatever the size of the tables.
+    fn process_within_bound(
+        &mut self,
+        state: &mut State<'_, L>,
+        parsed: &Parsed,
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<Fate, DropReason> {
+        let (now, before) = (state.worker_time(), table_of(state).records_walked());
+        let fate = self.middlebox.process(state, parsed, found, packet);
+        let (_, packets, walked) = if self.round.0 == now { self.round } else { Default::default() };
+        let (packets, walked) = (packets + 1, walked + table_of(state).records_walked() - before);
+        assert!(
+            walked <= most_walked(packets) as u64,
+            "a round has read {walked} records for {packets} packets"
+        );
+        self.round = (now, packets, walked);
+        fate
     }
 
     /// With bulk traffic a leap of the clocks stands for time in which the shard served, so no flow gets a grace.
@@ -110,7 +133,7 @@ impl<L: Layout> Spy<L> {
         found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, DropReason> {
-        let fate = self.middlebox.process(state, &class.parsed, found, packet);
+        let fate = self.process_within_bound(state, &class.parsed, found, packet);
         let slot = found.or_else(|| state.find(class.index, class.key));
         let verdict = fate
             .map(|_| slot.expect("a new record can be found"))
@@ -146,7 +169,7 @@ impl<L: Layout> Spy<L> {
         let withheld = |spy: &Self| spy.middlebox.notes().get(Note::RefreshesWithheld);
         let withheld_before = withheld(self);
         let headers_len = letter::lacks_payload(inner).then_some(inner.len());
-        let verdict = self.middlebox.process(state, parsed, found, packet);
+        let verdict = self.process_within_bound(state, parsed, found, packet);
         let is_withheld = withheld(self) > withheld_before;
         if let Some(old) = self.old.filter(|_| assigned(self) > assigned_before) {
             old::age_log(state, old);
@@ -270,7 +293,7 @@ impl<L: Layout> NetworkFunction for Spy<L> {
             Traffic::Plain => {}
         }
         let before = found.map(|slot| first_line(&state.get(slot)));
-        let verdict = self.middlebox.process(state, &class.parsed, found, packet);
+        let verdict = self.process_within_bound(state, &class.parsed, found, packet);
         let slot = state.find(class.index, class.key);
         if let Some((slot, old)) = slot.zip(self.old) {
             old::age_flow(state, slot, old);

@@ -137,9 +137,9 @@ impl Record for Connection {
         self.deadline = deadline;
     }
 
-    /// Any sleeper's room is as good as another's, so the key only spreads them.
+    /// Any sleeper's room is as good as another's, so all have one key.
     fn sleeps_under(&self) -> Option<u128> {
-        self.is_asleep().then(|| u128::from(self.client_port as u8 ^ self.client[3]) << 120)
+        self.is_asleep().then_some(0)
     }
 }
 

@@ -89,10 +89,8 @@ impl Balancer {
     }
 
     fn end_a_sleeper(&self, state: &mut State<'_, Self>) {
-        let mut slots = state.sleepers(0..=u128::MAX).map(|(_, slot)| slot).take(SLEEPERS_TRIED);
-        let found =
-            slots.find(|&slot| state.peek(slot).is_some_and(|it| state.vitality(self, it) != Vitality::Live));
-        drop(slots);
+        let is_spare = |&(_, it): &(Slot, &Connection)| state.vitality(self, it) != Vitality::Live;
+        let found = state.sleepers(0..=0).take(SLEEPERS_TRIED).find(is_spare).map(|(slot, _)| slot);
         found.inspect(|&slot| state.remove(slot));
     }
 

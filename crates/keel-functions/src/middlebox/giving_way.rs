@@ -2,28 +2,31 @@
 //!
 //! Sleepers count against no quota of flows. But they hold records, ports, blocks and their subscribers' entries, and give up only
 //! what is needed. Those that were live longest go first, since a flow that has had packets during a fault has more likely ended.
+//!
+//! A search reads the sleepers of one subscriber at a time. It [declines](State::decline) those that are of no use, so that no later
+//! search reads them again before anything has changed, and it finds at once that none is left.
 
 use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::RangeInclusive;
 
 use keel_packet::{Headers, Protocol};
-use keel_state::{Derived, Record, ShardId, ShardTime, Side, Slot, Vitality};
+use keel_state::{Derived, ShardId, ShardTime, Side, Slot, Vitality};
 
 use super::Middlebox;
+use super::effort::MOST;
 use super::opening::Allowed;
+use crate::flow::{self, Class};
 use crate::plan::PoolId;
-use crate::sleeper::{LATEST_MS, external_in, have_one_holder, key};
+use crate::sleeper::{LATEST_MS, holder_in, key, keys_of_holder, keys_on};
 use crate::{DropReason, Flow, Layout, Note, Occupancy, State, SubscriberId, mapping};
 
 /// A search that has found something goes on until it has seen so many sleepers.
 const COMPARED: usize = 64;
-/// One that has found nothing is not made again for so long, which is less than a flow may expire late by.
-const VAIN_FOR_MS: u32 = 250;
-/// How many searches are remembered.
-const MOST_SEARCHES: usize = 4096;
-/// One packet must not make its worker seem hung. The next goes on.
-const MOST_ENDED: usize = 4096;
+/// To end a sleeper takes about as long as to read so many.
+const COST_OF_ENDING: usize = 4;
+/// A flow may take this many records. It has as many tries whatever is left of the worker's [effort](super::effort).
+const FREE_TRIES: usize = 2 + mapping::RECORDS;
 /// How many give way to each new flow that reaches the table's reserve. That keeps it free, and room for other records. Mostly none does,
 /// since expiry [makes room](keel_state::NetworkFunction::frees_room_at) ahead of them.
 const ENDED_FOR_HEADROOM: usize = 2;
@@ -34,31 +37,23 @@ enum Need {
     Record,
     /// An entry for its subscriber.
     Entry,
-    /// One in the blocks that a subscriber has on this address, of the protocol with this number.
-    Port(Ipv4Addr, SubscriberId, u8),
+    /// One in the blocks of the sleepers with this [`key`].
+    Port(u128),
     BlockOn(Ipv4Addr),
     BlockIn(PoolId),
 }
 
-/// Where the next search for each need begins, and when the last was made if it found nothing.
+/// Where the next search for each need begins, so that all subscribers have their turn.
 #[derive(Clone, Default)]
-pub(super) struct Searches(BTreeMap<(ShardId, Need), (u128, Option<ShardTime>)>);
+pub(super) struct Searches(BTreeMap<(ShardId, Need), u128>);
 
-impl Need {
-    fn keys(self) -> RangeInclusive<u128> {
-        let between =
-            |address, [first, last]: [u64; 2]| key(address, first, 0, 0)..=key(address, last, !0, !0);
-        match self {
-            Self::Port(address, subscriber, _) => between(address, [subscriber.to_bits(); 2]),
-            Self::BlockOn(address) => between(address, [0, !0]),
-            Self::Record | Self::Entry | Self::BlockIn(_) => 0..=!0,
-        }
-    }
-}
+type Sleeper<'a, L> = (Slot, &'a Flow<L>);
+/// Some sleepers that hold one of what is needed, after how long they have been overdue.
+type Choice = (i32, Vec<Slot>);
 
 impl<L: Layout> Middlebox<L> {
     /// Ends the sleepers that a new flow of an `inside` end should not have to meet, in a shard that has any. Returns what has become of the
-    /// `ended` flow whose place it is to take.
+    /// `ended` flow whose place it is to take. It fails if the flow has to try again.
     #[cold]
     #[inline(never)]
     pub(super) fn give_way_ahead(
@@ -68,8 +63,8 @@ impl<L: Layout> Middlebox<L> {
         protocol: Protocol,
         inside: L::End,
         ended: Option<(Slot, Flow<L>)>,
-    ) -> Option<(Slot, Flow<L>)> {
-        let ended = match side == Side::Inside && self.end_outdated_mapping(state, protocol, inside) {
+    ) -> Result<Option<(Slot, Flow<L>)>, DropReason> {
+        let ended = match side == Side::Inside && self.end_outdated_mapping(state, protocol, inside)? {
             true => ended.and_then(|(_, flow)| mapping::find(state, Side::Inside, &flow)),
             false => ended,
         };
@@ -80,7 +75,7 @@ impl<L: Layout> Middlebox<L> {
                 self.give_way(state, Need::Record, spared);
             }
         }
-        ended
+        Ok(ended)
     }
 
     /// Has sleepers give way to a flow that was refused for this `reason`, and makes another `attempt`, for as long as that helps.
@@ -92,12 +87,15 @@ impl<L: Layout> Middlebox<L> {
         mut reason: DropReason,
         mut attempt: impl FnMut(&mut Self, &mut State<'_, L>) -> Result<T, DropReason>,
     ) -> Result<T, DropReason> {
-        let (spared, mut count) = (ended.map(|(slot, _)| slot), 0);
-        while count < MOST_ENDED {
+        let spared = ended.map(|(slot, _)| slot);
+        for tries in 0.. {
+            if tries >= FREE_TRIES && !self.effort.pays_for_another(state.worker_time()) {
+                break;
+            }
             let needs = self.needs(state, reason, side, headers.protocol(), self.plan.subscriber_at(inside));
-            let given =
-                needs.into_iter().flatten().map(|need| self.give_way(state, need, spared)).find(|&it| it > 0);
-            count += given.ok_or(reason)?;
+            if !needs.into_iter().flatten().any(|need| self.give_way(state, need, spared)) {
+                break;
+            }
             match attempt(self, state) {
                 Err(another) => reason = another,
                 opened => return opened,
@@ -107,19 +105,42 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// Ends the mapping of an `inside` end if only sleepers keep it, and it is of a kind that would not be given today. Returns whether it has.
-    fn end_outdated_mapping(&mut self, state: &mut State<'_, L>, protocol: Protocol, inside: L::End) -> bool {
+    ///
+    /// A new flow must not join it, so one that finds the worker with no time to end them all is refused.
+    fn end_outdated_mapping(
+        &mut self,
+        state: &mut State<'_, L>,
+        protocol: Protocol,
+        inside: L::End,
+    ) -> Result<bool, DropReason> {
         let found = state.derived().has_mappings().then(|| mapping::of(state, protocol, inside)).flatten();
-        let Some(key) = found.map(|(_, it)| it.key_as_sleeper()) else { return false };
-        let may_go = |sleeper| {
-            self.may_end(state, sleeper, None).is_some_and(|it| {
-                self.has_outdated_port(state, it) && state.vitality(self, it) != Vitality::Owed
-            })
-        };
-        if !state.sleepers(key..=key).all(may_go) {
-            return false;
+        let Some((_, mapping)) = found.filter(|(_, it)| it.flows() > 0) else { return Ok(false) };
+        let (ends, key) = (mapping.as_ipv4(), mapping.key_as_sleeper());
+        // A gateway may want a mapping that a flow to any other port would not get, but never the other way round.
+        let to_any_port =
+            [ends.inside(), ends.external(), SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, u16::MAX)];
+        let plain = mapping.of_same_host(Class::Flow, protocol as u8, to_any_port);
+        if state.derived().sleeping().of(ends) < mapping.flows()
+            || !self
+                .has_outdated_port(state, &plain.with_port(flow::Port::Shared(ends.external())).asleep(true))
+        {
+            return Ok(false);
+        } else if !self.effort.has_any(state.worker_time()) {
+            return Err(DropReason::RateLimit);
         }
-        let sleepers = Vec::from_iter(state.sleepers(key..=key).take(MOST_ENDED));
-        self.end_sleepers(state, &sleepers) > 0
+        let mut sleepers = self.read_sleepers(state, key..=key, MOST);
+        let last = sleepers.last().map(|&(slot, _)| slot);
+        sleepers.retain(|(_, it)| it.as_ipv4().external() == ends.external());
+        if !sleepers
+            .iter()
+            .all(|(_, it)| self.has_outdated_port(state, it) && state.vitality(self, *it) < Vitality::Owed)
+        {
+            return Ok(false);
+        }
+        let slots = Vec::from_iter(sleepers.iter().map(|&(slot, _)| slot));
+        last.inspect(|&slot| state.turn_list_to(slot));
+        self.end_sleepers(state, &slots);
+        if (slots.len() as u64) < mapping.flows() { Err(DropReason::RateLimit) } else { Ok(true) }
     }
 
     /// When a flow that sleeps has nothing left to rest for. It is the time that [`frees_port`](Self::frees_port) goes by.
@@ -135,12 +156,12 @@ impl<L: Layout> Middlebox<L> {
         self.notes.count(Note::SleepersGaveWay);
     }
 
-    fn end_sleepers(&mut self, state: &mut State<'_, L>, sleepers: &[(u128, Slot)]) -> usize {
-        for &(_, slot) in sleepers {
+    fn end_sleepers(&mut self, state: &mut State<'_, L>, slots: &[Slot]) {
+        self.effort.spend(COST_OF_ENDING * slots.len());
+        for &slot in slots {
             self.end_sleeper(state, slot);
             state.end_step();
         }
-        sleepers.len()
     }
 
     /// What would help a flow that was refused for this `reason`, the least first.
@@ -174,8 +195,9 @@ impl<L: Layout> Middlebox<L> {
                     it.block_with_room(protocol).is_none()
                         && (reason == DropReason::PoolFull || it.blocks() >= translation.block_limit.into())
                 });
-                let port =
-                    address.filter(|_| is_out_of_ports).map(|it| Need::Port(it, subscriber, protocol as u8));
+                let port = address
+                    .filter(|_| is_out_of_ports)
+                    .map(|it| Need::Port(key(it, subscriber, protocol as u8)));
                 let block = address
                     .or(nat.reserved.address_of(subscriber))
                     .map_or(Need::BlockIn(translation.pool), Need::BlockOn);
@@ -185,106 +207,157 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
-    /// Ends the sleepers that hold one of what is needed, if any do, and returns how many they were. The flow in `spared` stays.
-    fn give_way(&mut self, state: &mut State<'_, L>, need: Need, spared: Option<Slot>) -> usize {
-        let (id, now) = ((state.shard(), need), state.now());
-        let (from, vain_at) = self.searches.0.get(&id).copied().unwrap_or((*need.keys().start(), None));
-        if vain_at.is_some_and(|at| now.0.wrapping_sub(at.0) < VAIN_FOR_MS) {
-            return 0;
-        }
-        let (chosen, next) = self.search(state, need, from, spared);
-        if self.searches.0.len() >= MOST_SEARCHES {
-            self.searches.0.clear();
-        }
-        self.searches.0.insert(id, (next, chosen.is_empty().then_some(now)));
-        self.end_sleepers(state, &chosen)
+    /// Ends the sleepers that hold one of what is needed, and returns whether any did. The flow in `spared` stays.
+    fn give_way(&mut self, state: &mut State<'_, L>, need: Need, spared: Option<Slot>) -> bool {
+        let now = state.worker_time();
+        let for_holders = if self.effort.has_any(now) { MOST } else { 0 };
+        let chosen = match need {
+            Need::Port(key) => self.search_own(state, key, spared),
+            Need::Record => self.search(state, need, (0, 0..=!0), self.effort.reach(now, MOST), spared),
+            Need::Entry => self.search(state, need, (1, 0..=!0), for_holders, spared),
+            Need::BlockOn(address) => self.search(state, need, (2, keys_on(address)), for_holders, spared),
+            Need::BlockIn(_) => self.search(state, need, (2, 0..=!0), for_holders, spared),
+        };
+        chosen.inspect(|(_, slots)| self.end_sleepers(state, slots)).is_some()
     }
 
-    /// Goes round the sleepers `from` a key on. Returns some that hold one of what is needed, and the key at which it stopped.
+    /// For a port among the sleepers with one `key`. If it finds none, the next search reads others.
+    fn search_own(&self, state: &mut State<'_, L>, key: u128, spared: Option<Slot>) -> Option<Choice> {
+        let reach = self.effort.reach(state.worker_time(), MOST);
+        let sleepers = self.read_sleepers(state, key..=key, reach);
+        let last = sleepers.get(reach - 1).map(|&(slot, _)| slot);
+        let chosen = self.choose(state, Need::Port(key), sleepers, spared);
+        last.filter(|_| chosen.is_none()).inspect(|&slot| state.turn_list_to(slot));
+        chosen
+    }
+
+    /// Goes round the `keys` that are on offer for the need with this `number`, until it has seen as many sleepers as it may `reach`.
     fn search(
+        &mut self,
+        state: &mut State<'_, L>,
+        need: Need,
+        (number, keys): (u8, RangeInclusive<u128>),
+        reach: usize,
+        spared: Option<Slot>,
+    ) -> Option<Choice> {
+        let began = self.searches.0.get(&(state.shard(), need)).copied().unwrap_or(*keys.start());
+        let (mut best, mut seen, mut next) = (None::<Choice>, 0, began);
+        for (mut from, last) in [(began, *keys.end()), (*keys.start(), began.saturating_sub(1))] {
+            while seen < if best.is_some() { reach.min(COMPARED) } else { reach }
+                && let Some(key) = state.next_offer(number, from..=last)
+            {
+                let (address, subscriber) = holder_in(key);
+                let is_wanted = |pool| {
+                    self.plan.nat.as_ref().is_some_and(|nat| nat.has(address) && nat.offers(pool, address))
+                };
+                let (keys, most) = match need {
+                    Need::BlockIn(pool) if !is_wanted(pool) => {
+                        (from, seen) = (keys_on(address).end() + 1, seen + 1);
+                        continue;
+                    }
+                    Need::Record => (key..=key, COMPARED.min(reach - seen)),
+                    Need::Entry if state.derived().has_awake_flows(subscriber) => (keys_of_holder(key), 0),
+                    _ => (keys_of_holder(key), MOST),
+                };
+                let sleepers = Vec::from_iter(state.sleepers(keys.clone()).take(most));
+                (from, next) = (keys.end() + 1, keys.end() + 1);
+                seen += sleepers.len().max(1);
+                let has_spared = sleepers.iter().any(|&(slot, _)| Some(slot) == spared);
+                match self.choose(state, need, sleepers, spared) {
+                    None if !has_spared => state.decline(number, keys),
+                    chosen => best = best.into_iter().chain(chosen).min_by_key(|&(idle_ms, _)| idle_ms),
+                }
+            }
+        }
+        self.effort.spend(seen);
+        self.searches.0.insert((state.shard(), need), next);
+        best
+    }
+
+    fn read_sleepers<'a>(
+        &self,
+        state: &'a State<'_, L>,
+        keys: RangeInclusive<u128>,
+        most: usize,
+    ) -> Vec<Sleeper<'a, L>> {
+        let sleepers = Vec::from_iter(state.sleepers(keys).take(most));
+        self.effort.spend(sleepers.len());
+        sleepers
+    }
+
+    /// Those of one subscriber's `sleepers` on one address that are to give way.
+    ///
+    /// If it has more than can be read at once, some of those that hold a thing may not be among them. These go all the same, and the others later.
+    fn choose(
         &self,
         state: &State<'_, L>,
         need: Need,
-        from: u128,
+        mut sleepers: Vec<Sleeper<'_, L>>,
         spared: Option<Slot>,
-    ) -> (Vec<(u128, Slot)>, u128) {
-        let (keys, nat) = (need.keys(), self.plan.nat.as_ref());
-        let before = state.sleepers(keys.clone()).take_while(|&(key, _)| key < from);
-        let mut sleepers = state.sleepers(from..=*keys.end()).chain(before).peekable();
-        let are_together = |one: u128, other: u128| match need {
+    ) -> Option<Choice> {
+        let (occupancy, may_lack_some) = (state.derived(), sleepers.len() == MOST);
+        let are_together = |one: &Sleeper<'_, L>, other: &Sleeper<'_, L>| match need {
             Need::Record => false,
-            Need::Entry => have_one_holder(one, other),
-            Need::Port(..) => one == other,
+            Need::Entry => true,
+            Need::Port(_) => have_one_port(one, other),
             Need::BlockOn(_) | Need::BlockIn(_) => {
-                let block = |key| self.plan.block_around(external_in(key).port());
-                have_one_holder(one, other) && block(one) == block(other)
+                self.plan.block_around(port_of(one).0) == self.plan.block_around(port_of(other).0)
             }
         };
-        let (mut group, mut best, mut least_idle_ms, mut seen) = (Vec::new(), Vec::new(), i32::MAX, 0);
-        while let Some(first @ (key, slot)) = sleepers.next() {
-            if seen >= COMPARED && !best.is_empty() {
-                return (best, key);
-            }
-            group.clear();
-            group.push(first);
-            group.extend(std::iter::from_fn(|| sleepers.next_if(|&(other, _)| are_together(key, other))));
-            seen += group.len();
-            let external = external_in(key);
-            let is_whole_block = || {
-                nat.is_some_and(|nat| nat.has(*external.ip()) && !nat.is_kept_from(None, external))
-                    && state.derived().ports_in_block(external) == group.chunk_by(|a, b| a.0 == b.0).count()
+        let may_end = |&(slot, flow): &Sleeper<'_, L>| {
+            spared != Some(slot) && state.vitality(self, flow) != Vitality::Live
+        };
+        let frees_ports = |group: &[Sleeper<'_, L>]| {
+            let frees = |on_port: &[Sleeper<'_, L>]| {
+                let known = (!may_lack_some).then_some(on_port.len() as u64);
+                on_port.iter().all(|it| self.frees_port(state, it.1, known) && may_end(it))
             };
-            let may_help = match need {
-                Need::Record | Need::Entry => true,
-                Need::Port(.., protocol) => key as u8 == protocol,
-                Need::BlockOn(_) => is_whole_block(),
-                Need::BlockIn(pool) => {
-                    nat.is_some_and(|nat| nat.offers(pool, *external.ip())) && is_whole_block()
-                }
-            };
-            let Some(flow) = may_help.then(|| state.peek(slot)).flatten() else { continue };
-            let idle_ms = state.now().millis_since(flow.deadline);
-            let frees_all = || group.chunk_by(|a, b| a.0 == b.0).all(|it| self.frees_port(state, it, spared));
-            let helps = idle_ms < least_idle_ms
+            group.chunk_by(have_one_port).all(frees)
+        };
+        let is_whole_block = |group: &[Sleeper<'_, L>]| {
+            let external = group[0].1.as_ipv4().external();
+            self.plan
+                .nat
+                .as_ref()
+                .is_some_and(|nat| nat.has(*external.ip()) && !nat.is_kept_from(None, external))
+                && (may_lack_some
+                    || occupancy.ports_in_block(external) == group.chunk_by(have_one_port).count())
+        };
+        sleepers.sort_unstable_by_key(port_of);
+        let mut best = None::<(i32, &[_])>;
+        for group in sleepers.chunk_by(are_together) {
+            let idle_ms = state.now().millis_since(group[0].1.deadline);
+            let helps = best.is_none_or(|(least_ms, _)| idle_ms < least_ms)
                 && match need {
-                    Need::Record if flow.shares_port() => self.may_end(state, first, spared).is_some(),
-                    Need::Entry => !state.derived().has_awake_flows(flow.subscriber()) && frees_all(),
-                    _ => frees_all(),
+                    Need::Record if group[0].1.shares_port() => may_end(&group[0]),
+                    Need::BlockOn(_) | Need::BlockIn(_) => is_whole_block(group) && frees_ports(group),
+                    Need::Record | Need::Entry | Need::Port(_) => frees_ports(group),
                 };
-            if helps {
-                least_idle_ms = idle_ms;
-                best.clone_from(&group);
-            }
+            best = if helps { Some((idle_ms, group)) } else { best };
         }
-        (best, from)
+        best.map(|(idle_ms, group)| (idle_ms, group.iter().map(|&(slot, _)| slot).collect()))
     }
 
-    /// Whether nothing is left of their port, if they have one, once these `sleepers` have ended.
-    fn frees_port(&self, state: &State<'_, L>, sleepers: &[(u128, Slot)], spared: Option<Slot>) -> bool {
-        sleepers.iter().all(|&sleeper| {
-            let Some(flow) = self.may_end(state, sleeper, spared) else { return false };
-            let has_rested = |mapping: Option<&_>| {
-                self.rest(state.derived(), self.rest_left_ms(state, flow, mapping)).is_none()
-            };
-            match flow.shares_port() {
-                true => mapping::peek(state, flow).is_some_and(|it| {
-                    it.as_ipv4().external() == flow.as_ipv4().external()
-                        && it.flows() == sleepers.len() as u64
-                        && has_rested(Some(&it))
-                }),
-                false => !flow.holds_port() || has_rested(None),
-            }
-        })
+    /// Whether nothing is left of a sleeper's port, if it has one, once all on that port have ended. So many are `known` to be.
+    fn frees_port(&self, state: &State<'_, L>, flow: &Flow<L>, known: Option<u64>) -> bool {
+        let has_rested = |mapping: Option<&_>| {
+            self.rest(state.derived(), self.rest_left_ms(state, flow, mapping)).is_none()
+        };
+        match flow.shares_port() {
+            true => mapping::peek(state, flow).is_some_and(|it| {
+                it.as_ipv4().external() == flow.as_ipv4().external()
+                    && it.flows() == known.unwrap_or_else(|| state.derived().sleeping().of(it.as_ipv4()))
+                    && has_rested(Some(&it))
+            }),
+            false => !flow.holds_port() || has_rested(None),
+        }
     }
+}
 
-    /// The flow of a sleeper, unless it is `spared`, or is about to get back the time of a fault.
-    fn may_end<'a>(
-        &self,
-        state: &'a State<'_, L>,
-        (key, slot): (u128, Slot),
-        spared: Option<Slot>,
-    ) -> Option<&'a Flow<L>> {
-        let flow = state.peek(slot).filter(|&it| spared != Some(slot) && it.sleeps_under() == Some(key))?;
-        (state.vitality(self, flow) != Vitality::Live).then_some(flow)
-    }
+fn port_of<L: Layout>((_, flow): &Sleeper<'_, L>) -> (u16, u8) {
+    (flow.as_ipv4().external().port(), flow.protocol_of_port() as u8)
+}
+
+fn have_one_port<L: Layout>(one: &Sleeper<'_, L>, other: &Sleeper<'_, L>) -> bool {
+    port_of(one) == port_of(other)
 }

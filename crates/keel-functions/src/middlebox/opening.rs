@@ -102,8 +102,8 @@ impl<L: Layout> Middlebox<L> {
         self.check_policy()?;
         if state.has_sleepers() {
             match ended {
-                None => _ = self.give_way_ahead(state, side, protocol, inside, None),
-                some => ended = self.give_way_ahead(state, side, protocol, inside, some),
+                None => _ = self.give_way_ahead(state, side, protocol, inside, None)?,
+                some => ended = self.give_way_ahead(state, side, protocol, inside, some)?,
             }
         }
         Ok(Allowed { inside, ended })

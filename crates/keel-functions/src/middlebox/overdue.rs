@@ -3,12 +3,13 @@
 use std::net::IpAddr;
 
 use keel_packet::tcp::{Kind, Segment};
-use keel_packet::{Endpoint, Headers, Transport};
-use keel_state::{Cut, Side, Slot, Vitality};
+use keel_packet::{Endpoint, Headers, Protocol, Transport};
+use keel_state::{Cut, Side, Vitality};
 
 use super::Middlebox;
+use super::effort::{FEW, MOST, Miss};
 use crate::flow::Sharer;
-use crate::{DropReason, Flow, Layout, Note, Realm, State, block_log, former, mapping};
+use crate::{DropReason, Flow, Layout, Note, Realm, State, block_log, former, listing, mapping};
 
 impl<L: Layout> Middlebox<L> {
     /// Whether a flow is within its timeout, or a fault has made up for that.
@@ -115,25 +116,29 @@ impl<L: Layout> Middlebox<L> {
     /// Whether any of the flows that a mapping or a permit counts is neither asleep nor waiting for its turn to expire.
     #[inline(never)]
     pub(crate) fn has_live_flow(&self, state: &mut State<'_, L>, counter: &mapping::SharedPort<L>) -> bool {
-        let port_shared_by = |flow: &Flow<L>| (flow.is_flow() && flow.shares_port()).then(|| port_of(flow));
-        // Any port's flows may be among those left out. A caller that is refused can try again, and one that is let in stays in.
-        if !state.list_overdue(port_shared_by) {
+        let ends = counter.as_ipv4();
+        if counter.flows() <= state.derived().sleeping().of(ends) {
             return false;
         }
-        let (port, called) = (port_of(counter), *counter.as_ipv4().remote().ip());
-        let has_ended = |slot| state.peek(slot).is_some_and(|it| !self.is_live(state, it));
-        let is_waiting = |&slot: &Slot| {
-            state.peek(slot).is_some_and(|flow| {
-                port_shared_by(flow) == Some(port)
-                    && (called.is_unspecified() || called == *flow.as_ipv4().remote().ip())
-                    && !flow.is_asleep()
-                    && has_ended(slot)
-                    && former::slots(state, flow).all(has_ended)
-            })
+        let (port, called) = (listing::of_port(ends), *ends.remote().ip());
+        let is_its_own = |flow: &Flow| {
+            flow.shares_port()
+                && listing::of_port(flow) == port
+                && (called.is_unspecified() || called == *flow.remote().ip())
         };
-        let awake = counter.flows().saturating_sub(state.derived().sleeping().of(counter.as_ipv4())) as usize;
-        let listed = state.listed_in(port);
-        listed.len() < awake || listed.filter(is_waiting).take(awake).count() < awake
+        let is_proof = |state: &State<'_, L>, _, flow: &Flow<L>| {
+            let is_live = |slot| state.peek(slot).is_some_and(|it| self.is_live(state, it));
+            is_its_own(flow.as_ipv4())
+                && (self.is_live(state, flow) || former::slots(state, flow).any(is_live))
+        };
+        // While expiry keeps up, the count is proof enough. If it does not, and the worker has no time to look, the caller can try again.
+        let is_behind = state.is_expiry_behind();
+        let closed = ends.is(Protocol::Tcp).then(|| listing::of_closed(counter.subscriber()));
+        [port].into_iter().chain(closed).any(|list| {
+            let reach = if is_behind && self.effort.has_any(state.worker_time()) { MOST } else { FEW };
+            self.find_listed(state, list, reach, is_proof)
+                .map_or_else(|miss| miss == Miss::OutOfReach && !is_behind, |_| true)
+        })
     }
 
     /// Whether a cut may keep either end's packets from a flow.
@@ -165,10 +170,4 @@ impl<L: Layout> Middlebox<L> {
             Cut::Partition | Cut::Suspected => true,
         }
     }
-}
-
-/// A record's protocol and external end, in one word.
-fn port_of<L: Layout>(record: &Flow<L>) -> u64 {
-    let (protocol, external) = (record.as_ipv4().protocol_number(), record.as_ipv4().external());
-    u64::from(protocol) << 48 | u64::from(external.ip().to_bits()) << 16 | u64::from(external.port())
 }

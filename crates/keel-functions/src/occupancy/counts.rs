@@ -78,7 +78,7 @@ impl<const WORDS: usize> Counts<WORDS> {
 
 /// A protocol's number and an end, as one word of a key.
 #[inline(always)]
-pub(super) fn word_for(protocol: u8, end: SocketAddrV4) -> u64 {
+pub(crate) fn word_for(protocol: u8, end: SocketAddrV4) -> u64 {
     u64::from(protocol) << 48 | u64::from(end.ip().to_bits()) << 16 | u64::from(end.port())
 }
 

@@ -3,6 +3,7 @@
 mod backup;
 mod block_log;
 mod blocks;
+mod bounded;
 mod classes;
 mod clocks;
 mod damage;

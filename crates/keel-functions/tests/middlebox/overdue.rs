@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_functions::{Middlebox, Occupancy, Plan};
 use keel_state::testing::{Network, first_entry};
-use keel_state::{HashKey, Settings, ShardId, Side, Slot, Store};
+use keel_state::{Cut, HashKey, Settings, ShardId, Side, Slot, Store};
 
 use crate::rig::settings;
 use crate::wire::{SERVER, ends, subscriber, udp};
@@ -122,4 +122,34 @@ fn ports_are_shut_however_many_flows_wait_to_expire() {
     network.inject(0, Side::Outside, &udp("198.19.5.5:9".parse().unwrap(), live));
     network.finish_work();
     assert_eq!(network.emitted.len(), 1, "callers are still refused once expiry has caught up");
+}
+
+#[test]
+fn a_live_port_lets_callers_in_however_many_other_records_wait_for_their_turn() {
+    for (filtering, do_others_sleep) in
+        ["endpoint-independent", "address-dependent"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut network = network_with(&format!(
+            "nat.mapping = 'endpoint-independent'\n nat.filtering = '{filtering}'\n flows.max = 200000"
+        ));
+        for n in 0..90_000 {
+            let remote = SocketAddrV4::new(*SERVER.ip(), 5000 + (n % 1000) as u16);
+            network.inject(0, Side::Inside, &udp(subscriber(1 + n / 1000, 7), remote));
+            network.settle();
+        }
+        if do_others_sleep {
+            network.engines[0].set_cuts(network.now, &[Cut::Suspected]);
+        }
+        network.advance(Duration::from_secs(if do_others_sleep { 302 } else { 298 }));
+        network.finish_work();
+        // Its port has a thousand other flows.
+        network.inject(0, Side::Inside, &udp(subscriber(1, 7), SERVER));
+        network.finish_work();
+        let (live, _) = ends(&network.emitted.pop().unwrap().2);
+        network.emitted.clear();
+        network.now = network.now + Duration::from_secs(6);
+        network.inject(0, Side::Outside, &udp(SocketAddrV4::new(*SERVER.ip(), 9), live));
+        network.finish_work();
+        assert_eq!(network.emitted.len(), 1, "{filtering}, and others sleep: {do_others_sleep}");
+    }
 }

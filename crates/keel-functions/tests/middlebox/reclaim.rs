@@ -10,14 +10,14 @@ use crate::wire::{SERVER, Tcp, subscriber, with_port};
 
 const FOUR_PORTS: &str = "nat.port_block = 4\n nat.block_limit = 1\n";
 
-fn open(rig: &mut Rig, from: SocketAddrV4, to: SocketAddrV4) -> Result<SocketAddrV4, DropReason> {
+pub fn open(rig: &mut Rig, from: SocketAddrV4, to: SocketAddrV4) -> Result<SocketAddrV4, DropReason> {
     let external = rig.outbound(&Tcp::syn(100).between(from, to))?;
     assert_eq!(rig.inbound(&Tcp::syn(500).ack(101).between(to, external)), Ok(from));
     rig.outbound(&Tcp::at(101).ack(501).between(from, to))
 }
 
 /// All but the last acknowledgement, which is returned.
-fn nearly_close(rig: &mut Rig, from: SocketAddrV4, to: SocketAddrV4) -> Vec<u8> {
+pub fn nearly_close(rig: &mut Rig, from: SocketAddrV4, to: SocketAddrV4) -> Vec<u8> {
     let external = rig.outbound(&Tcp::fin(101).ack(501).between(from, to)).unwrap();
     rig.inbound(&Tcp::fin(501).ack(102).between(to, external)).unwrap();
     Tcp::at(102).ack(502).between(from, to)

@@ -21,6 +21,8 @@ const COPY_STEP: Duration = Duration::from_millis(1);
 const ALARMS_AT_ONCE: usize = 64;
 /// The same for the turn that each shard has in any case. It takes what a busy shard has gathered since its last, in one burst.
 const ALARMS_IN_TURN: usize = 256;
+/// All the turns of one step share this many, so that a step takes no longer for a worker that has many shards.
+const ALARMS_IN_STEP: usize = 4096;
 
 /// Where the work stands.
 #[derive(Default)]
@@ -66,7 +68,8 @@ impl<F: BurstFunction> Engine<F> {
             self.sample_commits(now, shard);
             self.note_service(now, shard);
             let is_behind = self.maintenance.behind.contains(&shard);
-            self.expire(now, shard, if is_behind { ALARMS_AT_ONCE } else { ALARMS_IN_TURN });
+            let usual = if is_behind { ALARMS_AT_ONCE } else { ALARMS_IN_TURN };
+            self.expire(now, shard, usual.min(ALARMS_IN_STEP.div_ceil(self.active.len())));
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role {
                 owner.store.flush_indexes();
             }

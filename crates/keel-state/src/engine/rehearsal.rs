@@ -22,13 +22,13 @@ impl<F: BurstFunction> Engine<F> {
         owner.set_time(now);
         owner.is_serving().then(|| {
             owner.admit(packet)?;
-            let now = owner.shard_time();
+            let (worker_time, now) = (now, owner.shard_time());
             let (store, faults) = owner.store_and_faults();
             let (changes, emitted) =
                 (&mut Changes::default(), &mut PacketQueue::new(self.settings.held_bytes));
             let result = run(
                 &self.function,
-                &mut Transaction { store, changes, emitted, shard, now, faults, vacated: None },
+                &mut Transaction { store, changes, emitted, shard, now, worker_time, faults, vacated: None },
             );
             let is_refused = store.has_objected();
             store.take_back(&changes.bytes, 0);

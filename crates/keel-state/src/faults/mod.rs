@@ -29,7 +29,7 @@ const TOLD_EVERY_MS: u32 = 250;
 /// A partition is confirmed up to so long after the suspicion of it has ended.
 const CONFIRMED_WITHIN_MS: u32 = 3000;
 /// How late a record may expire (rule 9).
-const LATEST_MS: u32 = 1000;
+pub(crate) const LATEST_MS: u32 = 1000;
 const KNOWN_MS: u32 = SHORTEST_OUTAGE.as_millis() as u32;
 
 /// What a record is still good for.

@@ -228,7 +228,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         let recheck_ms = overdue_ms.clamp(SHORTEST_RECHECK_MS, LONGEST_RECHECK_MS);
         let wait_ms = match vitality {
             Vitality::Overdue if left_ms > 0 && self.may_linger(&record, function) => {
-                left_ms.min(LONGEST_RECHECK_MS)
+                self.offer_room(slot, &record, function).min(left_ms)
             }
             Vitality::Overdue => return false,
             // Until it is past its grace, the fast path may give it an earlier deadline, and would leave its alarm alone.
@@ -240,9 +240,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             // It stands in the way of a smaller table.
             Vitality::Asleep if self.store.used().records > self.store.usable().records => return false,
             Vitality::Asleep | Vitality::Owed => {
-                let room_in_ms =
-                    function.frees_room_at(self.store.derived(), &record).map(|at| at.millis_since(now));
-                if room_in_ms.is_some_and(|in_ms| self.wants_room(-in_ms, function)) {
+                if self.room_wanted > 0
+                    && self
+                        .room_in_ms(&record, function)
+                        .is_some_and(|in_ms| self.wants_room(-in_ms, function))
+                {
                     self.room_wanted -= 1;
                     self.transact(|state| function.give_way(state, slot));
                     self.store.rearm(slot, horizon.plus_millis(1));
@@ -254,12 +256,37 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 if (is_new || deadline != record.deadline()) && !self.put_to_sleep(slot, deadline, function) {
                     return false;
                 }
-                let wait_ms = if left_ms > 0 { left_ms } else { timeout.millis() }.min(LONGEST_RECHECK_MS);
-                room_in_ms.filter(|&in_ms| in_ms > 0).map_or(wait_ms, |in_ms| wait_ms.min(in_ms as u32))
+                self.offer_room(slot, &record, function).min(if left_ms > 0 {
+                    left_ms
+                } else {
+                    timeout.millis()
+                })
             }
         };
         self.store.postpone_alarm(slot, horizon.plus_millis(wait_ms));
         true
+    }
+
+    fn room_in_ms<F: NetworkFunction<Record = R, Derived = D>>(
+        &self,
+        sleeper: &R,
+        function: &F,
+    ) -> Option<i32> {
+        function.frees_room_at(self.store.derived(), sleeper).map(|at| at.millis_since(self.writer.time))
+    }
+
+    /// Lets new flows find a sleeper if its room could be had now. Returns how soon it is to be looked at again.
+    fn offer_room<F: NetworkFunction<Record = R, Derived = D>>(
+        &mut self,
+        slot: Slot,
+        sleeper: &R,
+        function: &F,
+    ) -> u32 {
+        if let Some(in_ms @ 1..) = self.room_in_ms(sleeper, function) {
+            return LONGEST_RECHECK_MS.min(in_ms as u32);
+        }
+        self.store.offer_room(slot);
+        LONGEST_RECHECK_MS
     }
 
     /// Whether a sleeper is to give way, whose room could have been had for so long.

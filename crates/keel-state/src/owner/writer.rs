@@ -58,8 +58,9 @@ impl Writer {
     ) -> Option<(T, Seq)> {
         let mut before = self.lengths();
         let (changes, emitted) = (&mut self.changes, &mut self.emitted);
-        let (shard, now, faults) = (term.shard, self.time, &self.faults);
-        let result = run(&mut Transaction { store, changes, emitted, shard, now, faults, vacated: None });
+        let (shard, now, worker_time, faults) = (term.shard, self.time, self.now, &self.faults);
+        let result =
+            run(&mut Transaction { store, changes, emitted, shard, now, worker_time, faults, vacated: None });
         if !self.changes.steps.is_empty() {
             before = self.seal_steps(before, store.has_objected(), log, term.epoch);
         }

@@ -87,7 +87,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             return;
         }
         self.derived.observe(old, new);
-        self.sleepers.observe(&self.records, slot, old, new);
+        self.lists.observe(slot, old, new);
         if new.is_some() && self.derived.is_contradicted() {
             self.note_damage(slot);
         }

@@ -30,7 +30,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         }
         (self.damage, self.indexed) = (None, self.capacity());
         self.derived.forget_contradiction();
-        self.sleepers.replace(&self.records, slot, None);
+        self.lists.observe(slot, Some(&self.records[slot.index()]), None);
         self.observe(slot, None, old);
         self.expect_consistent();
         self.objected_at = Some(offset);
@@ -47,7 +47,6 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         let unseen = self.objected_at.unwrap_or(changes.len());
         changes::undo(&changes[unseen..], self);
         self.objected_at = None;
-        self.sleepers.forget_order();
         changes::undo(&changes[offset..unseen], self);
         self.expect_consistent();
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::index::Index;
-use super::sleepers::Sleepers;
+use super::lists::Lists;
 use super::timers::Timers;
 use crate::Record;
 
@@ -26,7 +26,7 @@ impl RecordShape {
     pub fn table_bytes(self, capacity: usize) -> usize {
         let (parities, occupied) = (capacity * size_of::<u16>(), capacity / 8);
         let indexes = self.indexes * Index::bytes_for(capacity);
-        let sleepers = capacity * Sleepers::BYTES_PER_SLOT;
-        capacity * self.bytes + indexes + Timers::bytes_for(capacity) + parities + occupied + sleepers
+        let lists = Lists::bytes_for(capacity);
+        capacity * self.bytes + indexes + Timers::bytes_for(capacity) + parities + occupied + lists
     }
 }

@@ -206,21 +206,6 @@ impl Timers {
         groups == 0
     }
 
-    /// Visits each slot whose alarm is due at `now`, and leaves that on.
-    pub fn for_each_due(&self, now: ShardTime, visit: &mut impl FnMut(Slot)) {
-        self.visit_due(self.levels.len() - 1, 0, now, visit);
-    }
-
-    fn visit_due(&self, level: usize, group: usize, now: ShardTime, visit: &mut impl FnMut(Slot)) {
-        let ringing = self.levels[level][group].ringing(now);
-        for child in (0..FAN).filter(|child| ringing >> child & 1 != 0).map(|child| group * FAN + child) {
-            match level {
-                0 => visit(Slot(child as u32)),
-                _ => self.visit_due(level - 1, child, now, visit),
-            }
-        }
-    }
-
     /// Whether any alarm may be due.
     pub fn is_ringing(&self, now: ShardTime) -> bool {
         self.levels[self.levels.len() - 1][0].ringing(now) != 0
