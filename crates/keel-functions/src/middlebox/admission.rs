@@ -212,9 +212,11 @@ impl<L: Layout> Middlebox<L> {
         (replaces || is_busy()).then(|| Metered { shard: state.shard(), subscriber, per_s, now: state.now() })
     }
 
-    /// The most flows from outside that the shard may have now.
+    /// The most flows from outside that the shard may have now. The records of sleepers count as free, until they must give way.
     pub(super) fn inbound_limit(&self, state: &State<'_, L>) -> usize {
-        self.inbound_share_of(state.derived().inbound_records(), self.free_for_flows(state))
+        let sleepers =
+            if state.has_sleepers() && !self.is_short_of_records(state) { state.sleeper_count() } else { 0 };
+        self.inbound_share_of(state.derived().inbound_records(), self.free_for_flows(state) + sleepers)
     }
 
     /// The vacancies that are not the room of the log's backlog.

@@ -75,6 +75,12 @@ impl<L: Layout> Middlebox<L> {
                 self.give_way(state, Need::Record, spared);
             }
         }
+        if side == Side::Inside
+            && spared.is_none()
+            && let Some(need) = self.port_before_block(state, protocol, inside)
+        {
+            self.give_way(state, need, None);
+        }
         Ok(ended)
     }
 
@@ -164,6 +170,36 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
+    /// Whether no more than an eighth of the room for flows is free.
+    pub(super) fn is_short_of_records(&self, state: &State<'_, L>) -> bool {
+        7 * self.free_for_flows(state) <= state.derived().flow_usage(&self.plan, state.record_count()).0
+    }
+
+    /// The port that a flow of an `inside` end would take a further block for, on an address that is over half taken.
+    ///
+    /// Its subscriber's sleepers go before that. Or else, in a long fault, each home would spread its flows over more and more blocks, and none
+    /// of those could be freed for another.
+    fn port_before_block(
+        &self,
+        state: &mut State<'_, L>,
+        protocol: Protocol,
+        inside: L::End,
+    ) -> Option<Need> {
+        let (occupancy, subscriber) = (state.derived(), self.plan.subscriber_at(inside));
+        let holding = (occupancy.sleepers_of(subscriber) > 0)
+            .then(|| occupancy.holding_of(&self.plan, subscriber))??;
+        let (free, of_port) = (occupancy.ports().free_blocks(), protocol_of_port(protocol));
+        if holding.block_with_room(of_port).is_some()
+            || 2 * free.count(holding.address()) >= free.per_address()
+        {
+            return None;
+        }
+        let address = occupancy.address_at(self.plan.nat.as_ref()?, holding.address());
+        mapping::of(state, protocol, inside)
+            .is_none()
+            .then(|| Need::Port(key(address, subscriber, of_port as u8)))
+    }
+
     /// What would help a flow that was refused for this `reason`, the least first.
     fn needs(
         &self,
@@ -182,13 +218,12 @@ impl<L: Layout> Middlebox<L> {
         match (reason, translated) {
             (DropReason::TableFull, _) => [Some(Need::Record), None],
             (DropReason::SubscribersFull, _) => [lacks_entry().then_some(Need::Entry), None],
-            (DropReason::InboundShare, _) => {
-                let lacks_record = 7 * self.free_for_flows(state)
-                    <= occupancy.flow_usage(&self.plan, state.record_count()).0;
-                [lacks_entry().then_some(Need::Entry), lacks_record.then_some(Need::Record)]
-            }
+            (DropReason::InboundShare, _) => [
+                lacks_entry().then_some(Need::Entry),
+                self.is_short_of_records(state).then_some(Need::Record),
+            ],
             (DropReason::Quota | DropReason::PoolFull, Some((nat, translation))) if side == Side::Inside => {
-                let protocol = if protocol.is_tunnel() { Protocol::Icmp } else { protocol };
+                let protocol = protocol_of_port(protocol);
                 let holding = occupancy.holding_of(&self.plan, subscriber);
                 let address = holding.map(|it| occupancy.address_at(nat, it.address()));
                 let is_out_of_ports = holding.is_some_and(|it| {
@@ -352,6 +387,10 @@ impl<L: Layout> Middlebox<L> {
             false => !flow.holds_port() || has_rested(None),
         }
     }
+}
+
+fn protocol_of_port(protocol: Protocol) -> Protocol {
+    if protocol.is_tunnel() { Protocol::Icmp } else { protocol }
 }
 
 fn port_of<L: Layout>((_, flow): &Sleeper<'_, L>) -> (u16, u8) {

@@ -1,6 +1,7 @@
 //! Flows that a fault keeps beyond their timeouts: how they wake, and how new flows take their room (rule 9). Each test tries every kind of flow.
 
-use std::net::{Ipv6Addr, SocketAddrV6};
+use std::collections::BTreeSet;
+use std::net::{Ipv6Addr, SocketAddrV4, SocketAddrV6};
 
 use keel_functions::{DropReason, FlowEvent, Realm, Wide};
 use keel_state::{Cut, Formats, Side};
@@ -403,4 +404,45 @@ fn no_sleeper_wakes_on_the_port_of_a_forward_that_has_been_removed() {
     rig.apply("");
     assert_ne!(rig.open(CLIENT).unwrap(), forwarded);
     assert!(rig.inbound(&udp(SERVER, forwarded)).is_err());
+}
+
+#[test]
+fn sleepers_take_nothing_from_the_share_of_callers() {
+    let callers_let_in = |sleepers: u32| {
+        let mut rig =
+            Rig::new("nat.enabled = false\nflows.max = 4000\nfirewall.rules = [{ action = 'accept' }]");
+        (0..sleepers).for_each(|it| _ = rig.open(subscriber(it % 100, 1 + (it / 100) as u16)).unwrap());
+        rig.pair.set_cuts(&[Cut::Suspected]);
+        rig.wait(301.0);
+        let call = |&number: &u32| {
+            let (caller, called) =
+                (SocketAddrV4::new((0xc613_0000 + number).into(), 9), subscriber(number % 100, 8443));
+            rig.wait(0.001);
+            rig.inbound(&udp(caller, called)).is_ok()
+        };
+        (0..2000).filter(call).count()
+    };
+    let usual = callers_let_in(0);
+    assert!((800..=1000).contains(&usual), "{usual}");
+    assert_eq!([2000, 3400].map(callers_let_in), [usual; 2]);
+}
+
+#[test]
+fn once_half_of_an_address_is_taken_a_home_uses_its_sleepers_ports_before_another_block() {
+    for (homes, takes_more) in [(4, true), (40, false)] {
+        let mut rig = Rig::new("nat.port_block = 16\nnat.first_port = 64512");
+        rig.pair.set_cuts(&[Cut::Suspected]);
+        // Each has one long flow, and never more than ten ports that are live or have yet to rest.
+        for port in 2..60 {
+            for home in 0..homes {
+                [1, port].into_iter().for_each(|port| _ = rig.open(subscriber(home, port)).unwrap());
+            }
+            rig.wait(60.0);
+        }
+        let blocks = BTreeSet::from_iter(
+            rig.records().iter().filter(|it| it.is_flow()).map(|it| it.external().port() / 16),
+        );
+        assert_eq!(blocks.len() > homes as usize, takes_more, "{} blocks for {homes} homes", blocks.len());
+        assert!((100..120).all(|home| rig.open(subscriber(home, 1)).is_ok()));
+    }
 }
