@@ -46,6 +46,12 @@ impl Reserve {
         PART * free <= self.size
     }
 
+    /// How many more would have to be free before it [admits](Self::admits) that subscriber.
+    pub fn shortfall(self, held: usize, free: usize) -> usize {
+        if held < self.assured { 1 } else { (self.size + 1).min((held + 1) * SHARE_OF_FREE) }
+            .saturating_sub(free)
+    }
+
     /// Whether a subscriber who has `held` may have one more.
     #[inline]
     pub fn admits(self, held: usize, free: usize) -> bool {

@@ -32,20 +32,27 @@ const FREE_TRIES: usize = 2 + mapping::RECORDS;
 const ENDED_FOR_HEADROOM: usize = 2;
 
 /// What a new flow lacks.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 enum Need {
     Record,
     /// An entry for its subscriber.
     Entry,
     /// One in the blocks of the sleepers with this [`key`].
     Port(u128),
-    BlockOn(Ipv4Addr),
+    /// So many more free blocks. That is more than one for a subscriber that the address's reserve is kept from.
+    BlocksOn(Ipv4Addr, usize),
     BlockIn(PoolId),
 }
 
-/// Where the next search for each need begins, so that all subscribers have their turn.
+impl Need {
+    fn count(self) -> usize {
+        if let Self::BlocksOn(_, count) = self { count } else { 1 }
+    }
+}
+
+/// Where the next search begins, so that all subscribers have their turn: by its shard, its need's number and its first key.
 #[derive(Clone, Default)]
-pub(super) struct Searches(BTreeMap<(ShardId, Need), u128>);
+pub(super) struct Searches(BTreeMap<(ShardId, u8, u128), u128>);
 
 type Sleeper<'a, L> = (Slot, &'a Flow<L>);
 /// Some sleepers that hold one of what is needed, after how long they have been overdue.
@@ -233,36 +240,51 @@ impl<L: Layout> Middlebox<L> {
                 let port = address
                     .filter(|_| is_out_of_ports)
                     .map(|it| Need::Port(key(it, subscriber, protocol as u8)));
+                let short_by =
+                    holding.filter(|_| nat.reserved.ports_of(subscriber).is_none()).map_or(1, |it| {
+                        nat.block_reserve
+                            .shortfall(it.blocks(), occupancy.ports().free_blocks().count(it.address()))
+                    });
                 let block = address
                     .or(nat.reserved.address_of(subscriber))
-                    .map_or(Need::BlockIn(translation.pool), Need::BlockOn);
+                    .map_or(Need::BlockIn(translation.pool), |it| Need::BlocksOn(it, short_by.max(1)));
                 [port, (reason == DropReason::PoolFull).then_some(block)]
             }
             _ => [None; 2],
         }
     }
 
-    /// Ends the sleepers that hold one of what is needed, and returns whether any did. The flow in `spared` stays.
+    /// Ends the sleepers that hold what is needed, and returns whether any did. The flow in `spared` stays.
     fn give_way(&mut self, state: &mut State<'_, L>, need: Need, spared: Option<Slot>) -> bool {
         let now = state.worker_time();
         let for_holders = if self.effort.has_any(now) { MOST } else { 0 };
-        let chosen = match need {
+        let mut chosen = match need {
             Need::Port(key) => self.search_own(state, key, spared),
             Need::Record => self.search(state, need, (0, 0..=!0), self.effort.reach(now, MOST), spared),
             Need::Entry => self.search(state, need, (1, 0..=!0), for_holders, spared),
-            Need::BlockOn(address) => self.search(state, need, (2, keys_on(address)), for_holders, spared),
+            Need::BlocksOn(address, 1) => {
+                self.search(state, need, (2, keys_on(address)), for_holders, spared)
+            }
+            Need::BlocksOn(address, _) if self.effort.reach(now, MOST) == MOST => {
+                self.search(state, need, (2, keys_on(address)), MOST, spared)
+            }
+            Need::BlocksOn(..) => Vec::new(),
             Need::BlockIn(_) => self.search(state, need, (2, 0..=!0), for_holders, spared),
         };
-        chosen.inspect(|(_, slots)| self.end_sleepers(state, slots)).is_some()
+        chosen.sort_by_key(|&(idle_ms, _)| idle_ms);
+        let slots = Vec::from_iter(chosen.iter().take(need.count()).flat_map(|(_, slots)| slots).copied());
+        // Too few would be ended for nothing, unless they were most of all that could be read.
+        let helps = chosen.len() >= need.count() || slots.len() > MOST / 2;
+        helps.then(|| self.end_sleepers(state, &slots)).is_some()
     }
 
     /// For a port among the sleepers with one `key`. If it finds none, the next search reads others.
-    fn search_own(&self, state: &mut State<'_, L>, key: u128, spared: Option<Slot>) -> Option<Choice> {
+    fn search_own(&self, state: &mut State<'_, L>, key: u128, spared: Option<Slot>) -> Vec<Choice> {
         let reach = self.effort.reach(state.worker_time(), MOST);
         let sleepers = self.read_sleepers(state, key..=key, reach);
         let last = sleepers.get(reach - 1).map(|&(slot, _)| slot);
         let chosen = self.choose(state, Need::Port(key), sleepers, spared);
-        last.filter(|_| chosen.is_none()).inspect(|&slot| state.turn_list_to(slot));
+        last.filter(|_| chosen.is_empty()).inspect(|&slot| state.turn_list_to(slot));
         chosen
     }
 
@@ -274,11 +296,12 @@ impl<L: Layout> Middlebox<L> {
         (number, keys): (u8, RangeInclusive<u128>),
         reach: usize,
         spared: Option<Slot>,
-    ) -> Option<Choice> {
-        let began = self.searches.0.get(&(state.shard(), need)).copied().unwrap_or(*keys.start());
-        let (mut best, mut seen, mut next) = (None::<Choice>, 0, began);
+    ) -> Vec<Choice> {
+        let id = (state.shard(), number, *keys.start());
+        let began = self.searches.0.get(&id).copied().unwrap_or(*keys.start());
+        let (mut found, mut seen, mut next) = (Vec::new(), 0, began);
         for (mut from, last) in [(began, *keys.end()), (*keys.start(), began.saturating_sub(1))] {
-            while seen < if best.is_some() { reach.min(COMPARED) } else { reach }
+            while seen < if found.len() >= need.count() { reach.min(COMPARED) } else { reach }
                 && let Some(key) = state.next_offer(number, from..=last)
             {
                 let (address, subscriber) = holder_in(key);
@@ -298,15 +321,16 @@ impl<L: Layout> Middlebox<L> {
                 (from, next) = (keys.end() + 1, keys.end() + 1);
                 seen += sleepers.len().max(1);
                 let has_spared = sleepers.iter().any(|&(slot, _)| Some(slot) == spared);
-                match self.choose(state, need, sleepers, spared) {
-                    None if !has_spared => state.decline(number, keys),
-                    chosen => best = best.into_iter().chain(chosen).min_by_key(|&(idle_ms, _)| idle_ms),
+                let chosen = self.choose(state, need, sleepers, spared);
+                if chosen.is_empty() && !has_spared {
+                    state.decline(number, keys);
                 }
+                found.extend(chosen);
             }
         }
         self.effort.spend(seen);
-        self.searches.0.insert((state.shard(), need), next);
-        best
+        self.searches.0.insert(id, next);
+        found
     }
 
     fn read_sleepers<'a>(
@@ -320,7 +344,7 @@ impl<L: Layout> Middlebox<L> {
         sleepers
     }
 
-    /// Those of one subscriber's `sleepers` on one address that are to give way.
+    /// Those of one subscriber's `sleepers` on one address that could give way. If one thing is needed, it may leave out all but the best.
     ///
     /// If it has more than can be read at once, some of those that hold a thing may not be among them. These go all the same, and the others later.
     fn choose(
@@ -329,13 +353,13 @@ impl<L: Layout> Middlebox<L> {
         need: Need,
         mut sleepers: Vec<Sleeper<'_, L>>,
         spared: Option<Slot>,
-    ) -> Option<Choice> {
+    ) -> Vec<Choice> {
         let (occupancy, may_lack_some) = (state.derived(), sleepers.len() == MOST);
         let are_together = |one: &Sleeper<'_, L>, other: &Sleeper<'_, L>| match need {
             Need::Record => false,
             Need::Entry => true,
             Need::Port(_) => have_one_port(one, other),
-            Need::BlockOn(_) | Need::BlockIn(_) => {
+            Need::BlocksOn(..) | Need::BlockIn(_) => {
                 self.plan.block_around(port_of(one).0) == self.plan.block_around(port_of(other).0)
             }
         };
@@ -359,18 +383,20 @@ impl<L: Layout> Middlebox<L> {
                     || occupancy.ports_in_block(external) == group.chunk_by(have_one_port).count())
         };
         sleepers.sort_unstable_by_key(port_of);
-        let mut best = None::<(i32, &[_])>;
+        let mut choices = Vec::<Choice>::new();
         for group in sleepers.chunk_by(are_together) {
             let idle_ms = state.now().millis_since(group[0].1.deadline);
-            let helps = best.is_none_or(|(least_ms, _)| idle_ms < least_ms)
+            let helps = (need.count() > 1 || choices.last().is_none_or(|&(least_ms, _)| idle_ms < least_ms))
                 && match need {
                     Need::Record if group[0].1.shares_port() => may_end(&group[0]),
-                    Need::BlockOn(_) | Need::BlockIn(_) => is_whole_block(group) && frees_ports(group),
+                    Need::BlocksOn(..) | Need::BlockIn(_) => is_whole_block(group) && frees_ports(group),
                     Need::Record | Need::Entry | Need::Port(_) => frees_ports(group),
                 };
-            best = if helps { Some((idle_ms, group)) } else { best };
+            if helps {
+                choices.push((idle_ms, group.iter().map(|&(slot, _)| slot).collect()));
+            }
         }
-        best.map(|(idle_ms, group)| (idle_ms, group.iter().map(|&(slot, _)| slot).collect()))
+        choices
     }
 
     /// Whether nothing is left of a sleeper's port, if it has one, once all on that port have ended. So many are `known` to be.

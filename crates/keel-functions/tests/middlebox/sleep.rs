@@ -446,3 +446,30 @@ fn once_half_of_an_address_is_taken_a_home_uses_its_sleepers_ports_before_anothe
         assert!((100..120).all(|home| rig.open(subscriber(home, 1)).is_ok()));
     }
 }
+
+/// Of 64 blocks the last 8 are the reserve, which a subscriber that has many gets none of.
+#[test]
+fn neighbours_give_way_to_a_greedy_subscriber_only_if_that_gets_it_a_block() {
+    for (quiet_before, passes) in [(0, false), (20, true)] {
+        let mut rig = Rig::new("nat.port_block = 4\nnat.first_port = 65280");
+        let is_quiet = |rig: &mut Rig, home| rig.open(subscriber(home, 1)).is_ok();
+        assert!((100..100 + quiet_before).all(|home| is_quiet(&mut rig, home)));
+        let greedy =
+            |rig: &mut Rig| (1..).take_while(|&port| rig.open(subscriber(1, port)).is_ok()).count() as u16;
+        let ports = greedy(&mut rig);
+        assert!((200..204).all(|home| is_quiet(&mut rig, home)));
+        rig.pair.set_cuts(&[Cut::Suspected]);
+        // Another that never sleeps keeps a block of the reserve too.
+        for _ in 0..3 {
+            rig.open(subscriber(2, 1)).unwrap();
+            (1..=ports).for_each(|port| _ = rig.open(subscriber(1, port)).unwrap());
+            rig.wait(150.0);
+        }
+        let sleepers = rig.sleepers();
+        assert_eq!(rig.open(subscriber(1, 999)).is_ok(), passes);
+        assert_eq!(
+            (sleepers, sleepers - rig.sleepers()),
+            (quiet_before as usize + 4, if passes { 6 } else { 0 })
+        );
+    }
+}
