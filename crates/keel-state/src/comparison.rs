@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::output::Context;
-use crate::{Derived, Epoch, Event, Output, Record, ShardId, Slot, Store};
+use crate::{Derived, Epoch, Event, Member, Output, Record, ShardId, Slot, Store};
 
 /// Slots in one digest: a few microseconds' work.
 pub(crate) const DIGEST_SLOTS: usize = 256;
@@ -32,7 +32,7 @@ pub(crate) struct Digest {
 pub struct Pass {
     /// The shard.
     pub shard: ShardId,
-    /// The epoch that they were written or compared in.
+    /// The epoch in which they were asked for, or told of.
     pub epoch: Epoch,
     /// Their numbers.
     pub digests: Range<u64>,
@@ -47,7 +47,7 @@ impl Pass {
     }
 }
 
-/// What a backup has found since its shard's entry last changed.
+/// What a backup has found since it began to follow its shard's owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Findings {
     /// What it has compared.
@@ -62,6 +62,9 @@ pub(crate) struct Comparison {
     /// The digests that were compared without a gap. It ends with the number of the next, also on an owner, so that a
     /// new owner goes on where the last one stopped.
     digests: Range<u64>,
+    /// On a backup: whose those were, and how many slots they went round.
+    owner: Option<Member>,
+    round: u64,
     /// An owner hurries until it has written the digests before this one.
     hurry_until: u64,
     /// Each with its first slot and its last.
@@ -73,15 +76,18 @@ pub(crate) struct Comparison {
 }
 
 impl Comparison {
-    /// What was found against one owner says nothing about the next.
-    pub fn forget_findings(&mut self) {
-        *self = Self { digests: self.digests.end..self.digests.end, ..Self::default() };
+    /// For a backup in a new epoch. What was found against one `owner`, or in one table, says nothing about the next.
+    pub fn follow(&mut self, owner: Member, has_same_table: bool) {
+        if self.owner != Some(owner) || !has_same_table {
+            *self =
+                Self { digests: self.digests.end..self.digests.end, owner: Some(owner), ..Self::default() };
+        }
     }
 
     /// The owner's next digest, and whether it reaches the end of the table.
     pub fn next<R: Record, D: Derived<R>>(&mut self, store: &Store<R, D>) -> (Digest, bool) {
         let number = self.digests.end;
-        self.digests.end = number.wrapping_add(1);
+        (self.digests.end, self.owner) = (number.wrapping_add(1), None);
         let round = store.usable().records.into();
         let slots = slots_of(number, round);
         (Digest { number, hash: store.digest(slots.clone()), round }, slots.end as u64 == round)
@@ -110,7 +116,15 @@ impl Comparison {
             self.digests = next..next;
             return;
         }
-        let start = if theirs.number == self.digests.end { self.digests.start } else { theirs.number };
+        let has_same_round = std::mem::replace(&mut self.round, theirs.round) == theirs.round;
+        if !has_same_round {
+            self.differing.clear();
+        }
+        let start = if has_same_round && theirs.number == self.digests.end {
+            self.digests.start
+        } else {
+            theirs.number
+        };
         self.digests = start..next;
         self.passes += usize::from(next.wrapping_sub(start).is_multiple_of(digests_in(theirs.round)));
 

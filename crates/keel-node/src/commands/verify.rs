@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use keel_state::{Findings, Pass, ShardId};
+use keel_state::{Epoch, Findings, Pass, ShardId};
 use serde::Serialize;
 
 use crate::admin::{Client, Request, Response, ShardSummary, Summary};
@@ -46,7 +46,8 @@ struct Difference {
 /// How far one shard has come.
 #[derive(Default)]
 struct Check {
-    pass: Option<Pass>,
+    /// After the node that was asked for it.
+    pass: Option<(String, Pass)>,
     is_done: bool,
     differences: Vec<Difference>,
 }
@@ -118,23 +119,23 @@ impl Verify {
     }
 }
 
-/// For each shard that has no pass, or whose pass was cut short by a change of the map.
+/// For each shard that has no pass.
 async fn begin_passes(client: &Client, summary: &Summary, checks: &mut [Check]) {
     let mut wanted = BTreeMap::<_, Vec<_>>::new();
     for (shard, check) in summary.map.iter().zip(&*checks) {
         if let Some(owner) = &shard.owner
             && !check.is_done
-            && check.pass.as_ref().is_none_or(|pass| pass.epoch.0 < shard.epoch)
+            && check.pass.is_none()
         {
             wanted.entry(owner.as_str()).or_default().push(shard.shard);
         }
     }
     let requests = wanted.into_iter().map(|(owner, shards)| (owner, Request::Verify(shards)));
-    for response in client.ask_each(summary, requests).await.into_values() {
+    for (owner, response) in client.ask_each(summary, requests).await {
         let Response::Verify(passes) = response else { continue };
         for pass in passes {
             let shard = pass.shard;
-            checks[shard.index()].pass = Some(pass);
+            checks[shard.index()].pass = Some((owner.clone(), pass));
         }
     }
 }
@@ -147,11 +148,16 @@ async fn collect_findings(client: &Client, summary: &Summary, checks: &mut [Chec
         all.iter().find(|it| (it.compared.shard, it.compared.epoch.0) == (shard.shard, shard.epoch))
     };
     for (shard, check) in summary.map.iter().zip(checks).filter(|(_, check)| !check.is_done) {
-        let (Some(owner), Some(pass)) = (&shard.owner, &check.pass) else { continue };
-        let mut covered = 0;
+        let (Some(owner), Some((asked, pass))) = (&shard.owner, &check.pass) else { continue };
+        // Each change of the policy makes a new epoch, and the pass goes on through that.
+        let (is_later, pass) =
+            (pass.epoch.0 < shard.epoch, Pass { epoch: Epoch(shard.epoch), ..pass.clone() });
+        let (mut covered, mut is_cut_short) = (0, is_later && asked != owner);
         for backup in &shard.backups {
             let Some(findings) = findings_of(shard, backup) else { continue };
-            covered += usize::from(findings.compared.covers(pass));
+            let Range { start, end } = findings.compared.digests;
+            covered += usize::from(findings.compared.covers(&pass));
+            is_cut_short |= start > pass.digests.start || is_later && end < pass.digests.start;
             // A difference that was seen stands, even if the map changes before the pass ends.
             if !findings.differing.is_empty() {
                 let (owner, backup, slots) = (owner.clone(), backup.clone(), findings.differing.clone());
@@ -159,7 +165,8 @@ async fn collect_findings(client: &Client, summary: &Summary, checks: &mut [Chec
                 check.differences.push(Difference { shard: shard.shard, owner, backup, slots });
             }
         }
-        check.is_done = covered == shard.backups.len();
+        check.is_done = !is_cut_short && covered == shard.backups.len();
+        check.pass.take_if(|_| is_cut_short);
     }
 }
 

@@ -244,6 +244,9 @@ impl<F: BurstFunction> Engine<F> {
             );
             self.introduce(now, &mut owner);
             self.function.begin_owning(id);
+            if owner.comparison.is_hurried() {
+                self.verifier.hurry(id);
+            }
             self.shards[id.index()].role = Role::Owner(Box::new(owner));
         }
     }

@@ -24,6 +24,12 @@ pub(super) struct Verifier {
 }
 
 impl Verifier {
+    pub fn hurry(&mut self, shard: ShardId) {
+        if !self.hurried.contains(&shard) {
+            self.hurried.push(shard);
+        }
+    }
+
     pub fn is_hurried(&self) -> bool {
         !self.hurried.is_empty()
     }
@@ -31,16 +37,14 @@ impl Verifier {
 
 impl<F: BurstFunction> Engine<F> {
     /// Has a shard's whole table compared as soon as may be. Every backup's [findings](Self::findings) will cover the
-    /// pass, unless the epoch ends first. `None` unless this worker serves the shard and all its backups are complete.
+    /// pass, unless the holders or the table's size change first. `None` unless this worker serves the shard and all its backups are complete.
     pub fn verify(&mut self, id: ShardId) -> Option<Pass> {
         let shard = self.shards.get_mut(id.index())?;
         let Role::Owner(owner) = &mut shard.role else { return None };
         if !owner.is_serving() || !owner.is_protected() {
             return None;
         }
-        if !self.verifier.hurried.contains(&id) {
-            self.verifier.hurried.push(id);
-        }
+        self.verifier.hurry(id);
         let digests = owner.comparison.hurry(&owner.store);
         Some(Pass { shard: id, epoch: shard.epoch, digests })
     }

@@ -1,6 +1,6 @@
 //! Digests in the log: no alarm while copies agree, and one for every way in which they can be made not to.
 
-use keel_state::{Event, Findings, Settings, ShardId, Slot};
+use keel_state::{Event, Findings, Pass, Settings, ShardId, Slot};
 use zerocopy::IntoBytes;
 
 use crate::counting::{SHARD, Story};
@@ -141,4 +141,28 @@ fn what_was_found_against_one_owner_is_not_held_against_the_next() {
     story.run(150);
     story.adopt(&[2], 2, &[1, 2]);
     assert_eq!(findings(&story, 2).differing, []);
+}
+
+#[test]
+fn a_pass_and_what_it_has_found_outlast_new_epochs_with_the_same_holders() {
+    // The owner misses the third, and so has to recover.
+    for epochs in [&[2, 3][..], &[2, 4]] {
+        let mut story = Story::new(&[1, 2]);
+        damage_one_record(&mut story);
+        let pass = story.0.engines[0].verify(SHARD).unwrap();
+        for &epoch in epochs {
+            story.run(5);
+            story.adopt(&[0, 1, 2], epoch, &[0, 1, 2]);
+        }
+        assert_eq!(findings(&story, 2).differing, [256..=511]);
+        assert!(findings(&story, 2).compared.digests.end < pass.digests.end, "the pass was too short");
+        story.run(50);
+        for backup in [1, 2] {
+            let compared = findings(&story, backup).compared;
+            assert!(
+                compared.covers(&Pass { epoch: compared.epoch, ..pass.clone() }),
+                "{compared:?} {epochs:?}"
+            );
+        }
+    }
 }
