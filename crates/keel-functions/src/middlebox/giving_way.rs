@@ -129,13 +129,13 @@ impl<L: Layout> Middlebox<L> {
         let found = state.derived().has_mappings().then(|| mapping::of(state, protocol, inside)).flatten();
         let Some((_, mapping)) = found.filter(|(_, it)| it.flows() > 0) else { return Ok(false) };
         let (ends, key) = (mapping.as_ipv4(), mapping.key_as_sleeper());
-        // A gateway may want a mapping that a flow to any other port would not get, but never the other way round.
-        let to_any_port =
-            [ends.inside(), ends.external(), SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, u16::MAX)];
-        let plain = mapping.of_same_host(Class::Flow, protocol as u8, to_any_port);
+        let to_anyone = [ends.inside(), ends.external(), SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0)];
+        let any_sleeper = mapping
+            .of_same_host(Class::Flow, protocol as u8, to_anyone)
+            .with_port(flow::Port::Shared(ends.external()))
+            .asleep(true);
         if state.derived().sleeping().of(ends) < mapping.flows()
-            || !self
-                .has_outdated_port(state, &plain.with_port(flow::Port::Shared(ends.external())).asleep(true))
+            || !self.has_outdated_port(state, &any_sleeper)
         {
             return Ok(false);
         } else if !self.effort.has_any(state.worker_time()) {
@@ -144,10 +144,7 @@ impl<L: Layout> Middlebox<L> {
         let mut sleepers = self.read_sleepers(state, key..=key, MOST);
         let last = sleepers.last().map(|&(slot, _)| slot);
         sleepers.retain(|(_, it)| it.as_ipv4().external() == ends.external());
-        if !sleepers
-            .iter()
-            .all(|(_, it)| self.has_outdated_port(state, it) && state.vitality(self, *it) < Vitality::Owed)
-        {
+        if sleepers.iter().any(|&(_, it)| state.vitality(self, it) >= Vitality::Owed) {
             return Ok(false);
         }
         let slots = Vec::from_iter(sleepers.iter().map(|&(slot, _)| slot));
