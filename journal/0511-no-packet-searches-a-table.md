@@ -37,7 +37,7 @@ Searches that only improve a choice leave half of that to those that need it. Th
 
 ## What it costs
 - 4 more bytes a slot: 86 for 82. Outside the table, about 150 bytes for each subscriber and protocol that has sleepers.
-- COUNTS
+- Each copy links a connection as it closes and unlinks it as its port is freed, and the same for each flow that shares a port. Each takes a few stores, two of which may miss the cache.
 - A worker frees about 3,000 blocks of 64 sleepers a second. A burst of more new homes than that has to try again.
 
 ## Left

@@ -145,15 +145,14 @@ fn what_was_found_against_one_owner_is_not_held_against_the_next() {
 
 #[test]
 fn a_pass_and_what_it_has_found_outlast_new_epochs_with_the_same_holders() {
-    // The owner misses the third, and so has to recover.
-    for epochs in [&[2, 3][..], &[2, 4]] {
+    // An owner that misses an epoch has to recover.
+    for first_to_hear in [&[0, 1, 2][..], &[1, 2]] {
         let mut story = Story::new(&[1, 2]);
         damage_one_record(&mut story);
         let pass = story.0.engines[0].verify(SHARD).unwrap();
-        for &epoch in epochs {
-            story.run(5);
-            story.adopt(&[0, 1, 2], epoch, &[0, 1, 2]);
-        }
+        story.run(10);
+        story.adopt(first_to_hear, 2, &[0, 1, 2]);
+        story.adopt(&[0, 1, 2], 3, &[0, 1, 2]);
         assert_eq!(findings(&story, 2).differing, [256..=511]);
         assert!(findings(&story, 2).compared.digests.end < pass.digests.end, "the pass was too short");
         story.run(50);
@@ -161,7 +160,7 @@ fn a_pass_and_what_it_has_found_outlast_new_epochs_with_the_same_holders() {
             let compared = findings(&story, backup).compared;
             assert!(
                 compared.covers(&Pass { epoch: compared.epoch, ..pass.clone() }),
-                "{compared:?} {epochs:?}"
+                "{compared:?} {first_to_hear:?}"
             );
         }
     }
