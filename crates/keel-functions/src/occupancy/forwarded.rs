@@ -111,6 +111,37 @@ impl Occupancy {
         if is_free { ForwardedPort::Free } else { ForwardedPort::Taken }
     }
 
+    /// A port of one of the shard's [ranges](Plan::ranges) that is [taken](ForwardedPort::Taken), if any is. It adds to `work` how many
+    /// ports it has looked at, which are only those of blocks that are in use.
+    pub fn taken_port_of(&self, plan: &Plan, range: &Forward, work: &mut usize) -> Option<Forward> {
+        let (nat, address) = (plan.nat.as_ref()?, *range.external.ip());
+        let (first, last) = (range.external.port(), range.external.port() + range.further_ports());
+        let (at, nth) = (|port| SocketAddrV4::new(address, port), |port: u16| range.nth(port - first));
+        let is_its_own =
+            |(&(external, protocol), &(inside, _)): (&(SocketAddrV4, u8), &(SocketAddrV4, bool))| {
+                match protocol == range.protocol as u8 && (first..=last).contains(&external.port()) {
+                    true => inside == nth(external.port()).inside,
+                    false => inside.ip() == range.inside.ip(),
+                }
+            };
+        let blocks = nat.blocks_within([nat.logged_block_around(first)[0], nat.logged_block_around(last)[1]]);
+        let taken = self.ports.free_blocks().taken_among(self.place_of(nat, address)?, blocks);
+        let lone = self.forwarded.lone_ports.range(at(first)..=at(last)).map(|(it, _)| it.port());
+        taken.map(|it| nat.first_port_of(it)).chain(lone).find_map(|port| {
+            let [from, to] = nat.logged_block_around(port);
+            let own = self
+                .forwarded
+                .holders
+                .range((at(from), 0)..=(at(to), u8::MAX))
+                .filter(|&it| is_its_own(it))
+                .count();
+            *work += 1 + own;
+            let ports = (own != self.ports_in_block(at(from)) || from == to)
+                .then_some(from.max(first)..=to.min(last))?;
+            ports.map(nth).inspect(|_| *work += 1).find(|it| self.port_of(plan, it) == ForwardedPort::Taken)
+        })
+    }
+
     #[inline(always)]
     pub(crate) fn has_leases(&self) -> bool {
         !self.forwarded.leases.is_empty()

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::num::NonZeroU16;
 
+use keel_packet::Protocol;
 use keel_state::{ShardId, Side};
 
 use super::check::error;
@@ -163,6 +165,27 @@ impl Plan {
     /// `nat.forwards`.
     pub fn forwards(&self) -> &[Forward] {
         &self.policy().nat.forwards
+    }
+
+    /// The ranges that are in force, each after its shard. A subscriber of 1:1 NAT has one of TCP and one of UDP.
+    pub fn ranges(&self) -> impl Iterator<Item = (ShardId, Forward)> {
+        let whole = self
+            .policy()
+            .nat
+            .one_to_one
+            .iter()
+            .flat_map(|it| it.external.addresses().zip(it.inside.addresses()));
+        let whole = whole.flat_map(|addresses| {
+            let [external, inside] = <[_; 2]>::from(addresses).map(|it| SocketAddrV4::new(it, 1));
+            [Protocol::Tcp, Protocol::Udp].map(|protocol| Forward {
+                protocol,
+                external,
+                inside,
+                ports: Some(NonZeroU16::MAX),
+            })
+        });
+        let listed = self.forwards().iter().copied().filter(|it| it.ports.is_some() && self.is_placed(it));
+        listed.chain(whole).map(|it| (self.shard_of_subscriber(*it.inside.ip()), it))
     }
 
     /// Those of one port that are in force in a shard. A range takes each of its ports only when a flow needs it.

@@ -271,3 +271,31 @@ fn an_address_that_is_excluded_and_cleared_first_is_soon_all_its_new_owners() {
     rig.tend_runs();
     assert_eq!(rig.open(with_port(CLIENT, had.port())), Ok(had));
 }
+
+#[test]
+fn a_range_and_a_whole_address_know_when_a_port_of_theirs_is_taken() {
+    let taken = |rig: &Rig| {
+        let (owner, plan) = (rig.pair.owner(), rig.pair.owner().function().plan());
+        let of_range = |(shard, range)| owner.store(shard)?.derived().taken_port_of(plan, &range, &mut 0);
+        plan.ranges().find_map(of_range).map(|it| it.external)
+    };
+    let pool = "nat.pool = ['198.18.0.1', '198.18.0.2']\n";
+    for (user, is_whole) in [CLIENT, subscriber(8, 1)].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = Rig::new(pool);
+        let used = rig.open(user).unwrap();
+        let (address, first) = (used.ip(), with_port(used, used.port() - 100));
+        rig.apply(&match is_whole {
+            true => format!("{pool} nat.one_to_one = [{{ external = '{address}', inside = '100.64.0.7' }}]"),
+            false => format!("{pool} nat.forwards = [{{ protocol = 'udp', external = '{first}', inside = '100.64.0.7:9', ports = 101 }}]"),
+        });
+        let port = taken(&rig).unwrap();
+        assert_eq!(
+            (port.port() / 64, rig.inbound(&udp(with_port(SERVER, 1), port))),
+            (used.port() / 64, Err(NoFlow))
+        );
+        rig.end_flows(|_| true);
+        wait(&mut rig, 125);
+        assert!(rig.inbound(&udp(SERVER, port)).is_ok());
+        assert_eq!(taken(&rig), None);
+    }
+}
