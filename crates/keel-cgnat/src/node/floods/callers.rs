@@ -1,5 +1,6 @@
 //! A flood at an open port takes every place that its subscriber has for flows from outside, and those would stay taken for a
-//! whole timeout. So when callers are refused, half of the flows that never became exchanges make room for them.
+//! whole timeout. So when callers are refused, as many of the flows that never became exchanges make room for them. No more
+//! do, since such a flow may be a live one that needs no answer.
 //!
 //! That is done only if the room would last for a second, and so not during the flood: it would take the places at once, and a real
 //! caller who had lost one could not return. Nothing is remembered of the flood, so a failover changes nothing.
@@ -61,13 +62,27 @@ async fn end_strays<L: Layout>(
     };
     walk::records(node, shard, walk::BETWEEN_PIECES, |it: &Flow<L>| it.opener() == Side::Outside, note)
         .await?;
-    let mut flows = Vec::new();
-    for (subscriber, mut strays) in strays {
-        strays.sort_unstable_by_key(|&(credence, _)| credence);
-        strays.truncate(strays.len() / 2);
-        if strays.len() >= refused[&subscriber] {
-            flows.extend(strays.into_iter().map(|(_, flow)| flow));
-        }
-    }
+    let flows = Vec::from_iter(
+        strays.into_iter().flat_map(|(subscriber, strays)| to_end(strays, refused[&subscriber])),
+    );
     walk::end(node, shard, &flows, Middlebox::end_if_silent).await
+}
+
+/// Those of a subscriber's `strays` that make room for so many `refused` callers: the ones with the least credence.
+fn to_end<C: Ord + Copy, F>(mut strays: Vec<(C, F)>, refused: usize) -> impl Iterator<Item = F> {
+    strays.sort_unstable_by_key(|&(credence, _)| credence);
+    let count = if refused <= strays.len() / 2 { refused } else { 0 };
+    strays.into_iter().take(count).map(|(_, flow)| flow)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_stray_ends_for_each_refused_caller_unless_they_are_a_flood() {
+        let ended =
+            |refused| Vec::from_iter(to_end(Vec::from_iter((0..16).rev().map(|it| (it, it))), refused));
+        assert_eq!([1, 3, 9].map(ended), [vec![0], vec![0, 1, 2], vec![]]);
+    }
 }
