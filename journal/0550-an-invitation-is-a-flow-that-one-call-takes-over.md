@@ -25,13 +25,14 @@ Only the chosen ones were built.
 ## What was built
 `middlebox/invitations.rs`. A transfer by FTP takes one record, where it took four: the invitation, its mapping, its permit and the call.
 
-The same data port is often named again while its last connection is still closing. That now has another external port, which is the case of [two forwards to one inside port](bugs/nat-callers-syn-has-no-record.md), and takes the same way.
+The same data port is often named again. If its last transfer is over, the invitation takes that one's record and port. Otherwise it has another external port, which is the case of [two forwards to one inside port](bugs/nat-callers-syn-has-no-record.md), and takes the same way.
 On a forwarded port the old connection is opened again instead. The invitation then stays for its minute, and the call is in the quota of callers.
 
 The rules are asked before a command is edited, though the server's port is not known. They are asked once for each stretch of source ports that they treat alike. With over 64 such stretches they are not, so that no command costs a worker long.
 
 ## Wrong guesses
 - That nothing could reach a flow to port 0. A segment from port 0 does, and a bare acknowledgement or a reset fitted a connection that had no SYN. Now only a SYN does, and that is the one call.
+- That a new port for each invitation costs nothing. A client with few data ports [used up its subscriber's](bugs/home-active-ftp-uses-up-the-ports-with-a-few-data-ports.md), and one whose transfer had broken off [hung](bugs/home-active-ftp-hangs-on-a-port-whose-last-transfer-broke-off.md).
 - That the rules could be asked after the port is drawn. A refused command would then leave a resting port and an event in the log.
 
 ## In an upgrade

@@ -6,3 +6,5 @@ pub(crate) mod stream;
 
 /// Where servers take commands.
 pub(crate) const CONTROL_PORT: u16 = 21;
+/// Where they usually call from.
+pub(crate) const DATA_PORT: u16 = 20;

@@ -14,9 +14,10 @@ use keel_state::{Side, Slot};
 use super::Middlebox;
 use super::placeholder::Wanted;
 use super::ports::Grant;
+use crate::ftp::DATA_PORT;
 use crate::nat::address_for;
 use crate::plan::{INVITATION_MS, TFTP_PORT, Translation};
-use crate::{DropReason, Filtering, Flow, Forward, Gateway, Layout, Mapping, State, flow};
+use crate::{DropReason, Filtering, Flow, Forward, Gateway, Layout, Mapping, State, flow, former};
 
 impl<L: Layout> Flow<L> {
     /// Whether it is an invitation of FTP's that has had no call.
@@ -44,7 +45,8 @@ impl<L: Layout> Middlebox<L> {
         self.check_policy()?;
         let Headers { source: inside, destination: server, .. } = wanted.headers;
         // The rules are asked before a port is drawn, which the inside one stands for, and again afterwards.
-        let likely = match self.grant(state, Side::Inside, &wanted.headers, inside, None)? {
+        let grant = self.grant(state, Side::Inside, &wanted.headers, inside, None)?;
+        let likely = match grant {
             Grant::Forward(Forward { external, .. }) | Grant::Mapping(external, ..) => external,
             Grant::Own(Translation { pool, .. }) | Grant::NewMapping(Translation { pool, .. }, _) => {
                 let address = self.plan.nat.as_ref().and_then(|nat| {
@@ -59,7 +61,10 @@ impl<L: Layout> Middlebox<L> {
         }
         let flow = match self.prolong(state, &wanted)? {
             Some(flow) => flow,
-            None => self.open_wanted(state, &wanted)?,
+            None => {
+                let spare = self.last_transfer(state, [inside, server], grant);
+                self.open_wanted(state, &wanted, spare)?
+            }
         };
         state.end_step();
         if !flow.is_invitation() || !self.plan.lets_server_call(server, [inside, flow.external()]) {
@@ -67,6 +72,26 @@ impl<L: Layout> Middlebox<L> {
             return Err(DropReason::Rule);
         }
         Ok(flow.as_ipv4().external())
+    }
+
+    /// The flow of the last transfer between an `inside` end and a `server`, if that is over and an invitation with this `grant` can have its port.
+    /// The next call would end it anyway, and a client with few data ports would leave a port to rest for each file.
+    fn last_transfer(
+        &self,
+        state: &mut State<'_, L>,
+        [inside, server]: [L::End; 2],
+        grant: Grant,
+    ) -> Option<(Slot, Flow<L>)> {
+        let Grant::Own(translation) = grant else { return None };
+        let key = flow::pack::<L>(Side::Inside, Protocol::Tcp, [inside, server.with_port(DATA_PORT)], false);
+        let slot = state.find(flow::index_for(Side::Inside), key)?;
+        let last = state.get(slot);
+        (last.holds_port()
+            && (last.is_resting() || last.is_finished())
+            && !former::is_any_left(state, &last)
+            && self.plan.has_subscriber_of(&last)
+            && self.gets_port_back(state, translation, &last))
+        .then_some((slot, last))
     }
 
     /// The `translation` of the flow that a packet from inside opens, if that is to be an invitation.

@@ -331,7 +331,8 @@ impl<L: Layout> Middlebox<L> {
 }
 
 /// The flow that one from outside takes the place of, if any. The packet has `found` it, unless it has another external end. The
-/// subscriber's packets would look alike in both, so the caller is then refused until that flow has closed.
+/// subscriber's packets would look alike in both, so the caller is then refused unless that flow
+/// [may be displaced](Middlebox::may_be_displaced).
 #[inline(never)]
 fn ended_for_caller<L: Layout>(
     middlebox: &Middlebox<L>,
@@ -345,7 +346,11 @@ fn ended_for_caller<L: Layout>(
         return Ok(found);
     }
     match mapping::find(state, Side::Inside, &Flow::opened_by(Side::Outside, headers, inside, Port::None)) {
-        Some((_, other)) if middlebox.is_live(state, &other) && !other.is_closed() => Err(DropReason::NoFlow),
+        Some((_, other))
+            if middlebox.is_live(state, &other) && !middlebox.may_be_displaced(state, &other, headers) =>
+        {
+            Err(DropReason::NoFlow)
+        }
         other => Ok(other.or(found)),
     }
 }

@@ -96,7 +96,7 @@ impl<L: Layout> Middlebox<L> {
                 let next = self.address_for(state, *inside.ipv4().ok_or(Failure::NotAuthorized)?.ip())?;
                 // No port is drawn to order.
                 wish.check(next.external)?;
-                (self.open_wanted(state, &wanted)?, 0)
+                (self.open_wanted(state, &wanted, None)?, 0)
             }
         };
         let lifetime_s = wish.lifetime_s.max(1).min(self.plan.idle_timeout(&flow).millis() / 1000);

@@ -70,20 +70,23 @@ impl<L: Layout> Middlebox<L> {
         Ok(Some(stored))
     }
 
-    /// Opens a flow that could not be [prolonged](Self::prolong). The rules are left to the caller.
+    /// Opens a flow that could not be [prolonged](Self::prolong). The rules are left to the caller. If no earlier flow has had its ends, it
+    /// may take the record and the port of a `spare` one, which has another remote port.
     pub(super) fn open_wanted(
         &mut self,
         state: &mut State<'_, L>,
         wanted: &Wanted<'_, L>,
+        spare: Option<(Slot, Flow<L>)>,
     ) -> Result<Flow<L>, DropReason> {
         let (side, headers, (_, packet), ended) =
-            (Side::Inside, &wanted.headers, wanted.request, wanted.record(state));
+            (Side::Inside, &wanted.headers, wanted.request, wanted.record(state).or(spare));
         let allowed = self.clear_way(state, side, headers.protocol(), headers.source, ended)?;
         let open = |this: &mut Self, state: &mut State<'_, L>| {
             this.open_if_there_is_room(state, side, headers, allowed, packet)
         };
         let (mut flow, place) = open(self, state)
             .or_else(|reason| self.in_freed_room(state, (side, headers), allowed, reason, open))?;
+        flow = flow.with_remote_port(headers.destination.port());
         flow.tcp = Connection::default();
         flow.deadline = state.now().after(self.plan.idle_timeout(&flow));
         flow.set_has_former(place.slot().is_some_and(|slot| state.get(slot).has_former()));

@@ -58,9 +58,7 @@ impl<L: Layout> Middlebox<L> {
             Grant::Forward(Forward { external, .. }) | Grant::Mapping(external, ..) => {
                 ended.shares_port() && ended.as_ipv4().external() == external
             }
-            Grant::Own(translation) => {
-                ended.holds_port() && self.may_have_port_again(state, translation, ended)
-            }
+            Grant::Own(translation) => ended.holds_port() && self.gets_port_back(state, translation, ended),
             Grant::Invitation(_) => ended.external() == headers.destination,
             Grant::Inherited | Grant::NewMapping(..) => false,
         };
@@ -118,7 +116,7 @@ impl<L: Layout> Middlebox<L> {
         };
         let is_its_own = self.plan.has_subscriber_of(&mapping);
         match mapping.is_resting() {
-            true if !is_its_own || !self.may_have_port_again(state, translation, &mapping) => {
+            true if !is_its_own || !self.gets_port_back(state, translation, &mapping) => {
                 Ok(Grant::NewMapping(translation, Some(slot)))
             }
             // An end has one mapping, and the flows of this one are forbidden, and wait for a `--rejudge` to end them.
@@ -152,6 +150,27 @@ impl<L: Layout> Middlebox<L> {
         has_port
             .then(|| Grant::Mapping(mapping.as_ipv4().external(), mapping.filtering(), slot))
             .ok_or(DropReason::NoFlow)
+    }
+
+    /// Whether the inside end of a record that has ended is given its port again. One of the overflow is not, once its subscriber's own
+    /// range has a free block.
+    #[inline(never)]
+    pub(super) fn gets_port_back(
+        &self,
+        state: &State<'_, L>,
+        translation: Translation,
+        record: &Flow<L>,
+    ) -> bool {
+        let (occupancy, port) = (state.derived(), record.as_ipv4().external().port());
+        let has_room_in_range = || {
+            let nat = self.plan.nat.as_ref()?;
+            let own = nat.reserved.ports_of(record.subscriber())?;
+            let (place, blocks) = (occupancy.place_of(nat, own.address())?, nat.blocks_within(own.ports()));
+            let has_free_block =
+                occupancy.ports().free_blocks().count_taken_among(place, blocks.clone()) < blocks.len();
+            Some(has_free_block && own.part_around(nat.logged_block_around(port)).is_none())
+        };
+        self.may_have_port_again(state, translation, record) && has_room_in_range() != Some(true)
     }
 
     /// Whether a record's port is one that its subscriber could be given now: of the right kind, on the address that it keeps, and in

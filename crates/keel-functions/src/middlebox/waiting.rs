@@ -22,6 +22,17 @@ impl<L: Layout> Middlebox<L> {
         free > 0 && Reserve::new(limit, 0.0).limit(free).is_none()
     }
 
+    /// Whether a caller's `syn` to another external end may take the place of a `flow`, should the subscriber answer it. That flow must have
+    /// closed, unless the subscriber has invited the call: its last transfer may have broken off unseen.
+    pub(super) fn may_be_displaced(
+        &self,
+        state: &mut State<'_, L>,
+        flow: &Flow<L>,
+        syn: &Headers<L::End>,
+    ) -> bool {
+        flow.is_closed() || self.ftp_invitation(state, syn).is_some()
+    }
+
     /// Keeps a `syn` that is for the ends of `flow`, in place of any that waits on either of them.
     #[cold]
     pub(super) fn keep_waiting(&self, state: &mut State<'_, L>, flow: &Flow<L>, syn: &Headers<L::End>) {
@@ -49,15 +60,16 @@ impl<L: Layout> Middlebox<L> {
         };
         let (inside, external) = (waiting.inside(), waiting.external());
         let old = found.map(|slot| (slot, state.get(slot)));
-        if old.is_some_and(|(_, it)| {
-            self.is_open_to(state, &it, Side::Inside) && (it.external() == external || !it.is_closed())
-        }) {
-            return Ok(found);
-        }
         // Its numbers are in the record.
         let first = Segment { kind: Kind::Syn { window_scale: None }, acknowledgement: None, ..*answer };
         let mut syn = *headers;
         (syn.source, syn.destination, syn.transport) = (waiting.remote(), external, Transport::Tcp(first));
+        if let Some((_, it)) = old
+            && self.is_open_to(state, &it, Side::Inside)
+            && (it.external() == external || !self.may_be_displaced(state, &it, &syn))
+        {
+            return Ok(found);
+        }
         // The filtering let it in when it came, though the mapping may have lost its last flow since.
         let inviter = match self.grant(state, Side::Outside, &syn, inside, None)? {
             Grant::Untranslated if inside == external => None,

@@ -8,15 +8,13 @@ use keel_state::{ShardId, Side};
 
 use super::check::{self, error};
 use super::{Plan, SettingsError};
-use crate::ftp::CONTROL_PORT;
+use crate::ftp::{CONTROL_PORT, DATA_PORT};
 use crate::{Gateway, PcpSettings, Policy, PortSet, SubscriberId};
 
 /// Where TFTP's servers take requests.
 pub(crate) const TFTP_PORT: u16 = 69;
 /// How long a server has to call.
 pub(crate) const INVITATION_MS: u32 = 60_000;
-/// Where FTP's servers usually call from.
-const DATA_PORT: u16 = 20;
 /// No command is put to the rules more often.
 const MOST_CALLING_PORTS: usize = 64;
 /// No port has this number.

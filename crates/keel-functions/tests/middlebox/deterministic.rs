@@ -242,3 +242,21 @@ fn a_router_is_told_the_shard_of_each_subscriber_that_has_followed_an_address_or
         );
     }
 }
+
+#[test]
+fn an_end_does_not_get_its_port_of_the_overflow_back_once_its_range_has_room() {
+    for mapping in ["per-flow", "endpoint-independent"] {
+        let mut rig = Rig::new(&format!(
+            "nat.pools = [{{ name = 'a', addresses = ['198.18.8.0'] }}]
+            subscribers.classes = [{{ name = 'a', prefixes = ['100.64.0.0/29'], pool = 'a', mapping = '{mapping}', deterministic = [
+                {{ inside = '100.64.0.0/29', external = '198.18.8.0', ports = 64 }} ] }}]"
+        ));
+        let from = |port| crate::wire::with_port(crate::wire::CLIENT, port);
+        let ports = Vec::from_iter((1..=65).map(|port| rig.open(from(port)).unwrap().port()));
+        assert_ne!(ports[64] / 64, ports[0] / 64);
+        rig.end_flows(|it| it.inside() != from(65));
+        crate::forwards::wait(&mut rig, 125);
+        rig.end_flows(|_| true);
+        assert_eq!(rig.open(from(65)).unwrap().port() / 64, ports[0] / 64, "{mapping}");
+    }
+}

@@ -290,7 +290,7 @@ fn nothing_from_the_servers_port_0_prolongs_its_minute() {
 
 #[test]
 fn a_data_port_can_be_named_again_however_its_last_connection_ended() {
-    for (kind, ending) in ["", SHARED].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+    for (kind, ending) in ["", SHARED].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
         let mut client = Client::new(kind);
         for first in [1000, 900_000, 5_000_000] {
             let external = client.name(6000);
@@ -427,4 +427,25 @@ fn until_an_upgrade_is_finished_an_invitation_is_one_that_the_last_release_honou
     control.rig.end_flows(|_| true);
     wait(&mut control.rig, 200);
     assert_eq!(control.rig.records(), []);
+}
+
+#[test]
+fn a_call_leaves_a_live_transfer_on_its_data_port_alone_unless_the_client_answers() {
+    let (mut client, inside) = (Client::new(""), with_port(CLIENT, 6000));
+    let old = client.name(6000);
+    client.connect(6000, old, 1000, &[]);
+    let new = client.name(6000);
+    assert_eq!(client.control.call(DATA, new), Ok(inside));
+    assert_eq!(client.control.rig.outbound(&Tcp::at(1001).ack(1001).between(inside, DATA)), Ok(old));
+    assert_eq!(client.control.rig.inbound(&Tcp::at(1001).ack(1001).data(9).between(DATA, old)), Ok(inside));
+}
+
+#[test]
+fn a_data_port_keeps_its_external_one_from_file_to_file() {
+    let mut client = Client::new("");
+    let (external, records) = (client.transfer(6000, 1000), client.control.rig.records().len());
+    for (first, pause_s) in [(900_000, 0), (5_000_000, 0), (7_000_000, 250)] {
+        wait(&mut client.control.rig, pause_s);
+        assert_eq!((client.transfer(6000, first), client.control.rig.records().len()), (external, records));
+    }
 }

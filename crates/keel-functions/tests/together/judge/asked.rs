@@ -6,7 +6,7 @@ use keel_functions::{DropReason, Forward, Gateway, Protocol};
 use keel_state::Side::Inside;
 
 use super::ports::{FORWARD_LATE_S, block_of};
-use super::{Answer, Fate, Flow, Judge, Port};
+use super::{Answer, Fate, Flow, Judge, Port, State};
 use crate::draft::FIRST_PORT;
 use crate::packet::{Packet, Segment, Step};
 use crate::terms::Ends;
@@ -58,6 +58,13 @@ impl Judge {
             self.flows[at].deadline = self.flows[at].deadline.max(self.now + self.timeout(&self.flows[at]));
             return;
         }
+        // It may have the port of the last transfer, if that is over.
+        let last = Ends { remote: (ends.remote.ip(), 20).into(), ..ends };
+        self.flows.retain(|it| {
+            (it.ends, it.external, it.port) != (last, external, Port::Own)
+                || it.rest.is_none() && it.state != State::Closed
+                || it.sleep.is_some()
+        });
         self.check_is_within_limits(Inside, &ends);
         self.openers.push(control.subscriber.clone());
         let (port, syn) = (

@@ -308,6 +308,13 @@ impl Judge {
             && self.terms.accepts(Outside, &ends, Some(packet.to).filter(|_| port != Port::Untranslated));
         // An inside port has one flow with each far end (forwards.md).
         let is_clear = match self.live().find(|it| it.ends == ends && known.is_none()) {
+            Some(_) if self.ftp_invitation(&packet).is_some() => {
+                if self.has_small_table() {
+                    Answer::Maybe
+                } else {
+                    Answer::Yes
+                }
+            }
             Some(other) if other.state != State::Closed => Answer::No,
             Some(other) if self.now < other.former_until => Answer::Maybe,
             _ => Answer::Yes,
@@ -429,7 +436,7 @@ impl Judge {
                 is_unclear = self.now < former_until || opener == Outside && old.state == State::Closed;
             } else {
                 // It may be the answer that ends the old one (forwards.md).
-                may_wait = opener == Outside && self.now < old.former_until;
+                may_wait = opener == Outside && (self.now < old.former_until || old.state == State::Open);
             }
             self.end_at(at, self.now);
         }
