@@ -2,8 +2,8 @@
 //!
 //! Those are [listed](listing::of_closed), oldest first. The ones that a search cannot use go last, so the next begins with others.
 
-use keel_packet::{Headers, Protocol};
-use keel_state::Side;
+use keel_packet::{Endpoint, Headers, Protocol};
+use keel_state::{Record, Side, Timeout};
 
 use super::Middlebox;
 use super::effort::MOST;
@@ -46,6 +46,7 @@ impl<L: Layout> Middlebox<L> {
         {
             state.remove(slot);
         }
+        self.keep_time_wait(state, &closed);
         state.end_step();
         self.notes.count(Note::ClosedPortsReused);
         true
@@ -54,16 +55,43 @@ impl<L: Layout> Middlebox<L> {
     /// Whether a record is all that is left of a connection whose FINs have both been acknowledged, and its port may go to a new one with
     /// this `remote` end.
     fn can_do_without(&self, state: &State<'_, L>, record: &Flow<L>, remote: L::End) -> bool {
-        let waiting = keel_state::Record::key(&former::for_waiting_syn(record), 0);
+        let waiting = former::for_waiting_syn(record).key(0);
         record.is_closed()
             && record.tcp.phase() == Phase::Closed
             && record.is_finished()
             && !record.has_former()
             && !record.tcp.has_pending_syn()
             && state.find(0, waiting).is_none()
-            && (record.remote() != remote
-                || record.is_resting()
-                || self.plan.idle_ms(state.now(), record) >= TIME_WAIT_MS)
+            && (record.remote() != remote || self.time_wait_ms(state, record) == 0)
+            && remote
+                .ipv4()
+                .is_none_or(|it| state.find(1, former::for_time_wait(record, it).key(1)).is_none())
+    }
+
+    /// For how much longer the server of a `closed` connection may refuse another on the same ends.
+    fn time_wait_ms(&self, state: &State<'_, L>, closed: &Flow<L>) -> u32 {
+        match closed.is_resting() {
+            true => 0,
+            false => TIME_WAIT_MS.saturating_sub(self.plan.idle_ms(state.now(), closed).max(0)).max(0) as u32,
+        }
+    }
+
+    /// Remembers that for one whose record has just been removed. Its port may come free again sooner.
+    fn keep_time_wait(&self, state: &mut State<'_, L>, closed: &Flow<L>) {
+        let (left_ms, record) =
+            (self.time_wait_ms(state, closed), former::for_time_wait(closed, closed.as_ipv4().remote()));
+        for side in [Side::Inside, Side::Outside] {
+            if let Some((slot, _)) = mapping::find(state, side, &record) {
+                state.remove(slot);
+            }
+        }
+        if left_ms > 0 {
+            state.insert(
+                &record
+                    .with_connection_of(closed)
+                    .with_deadline(state.now().after(Timeout::from_millis(left_ms))),
+            );
+        }
     }
 
     /// Whether its subscriber could have the port of a closed `flow` once that is gone. The block must stay the subscriber's, or the port

@@ -85,3 +85,22 @@ fn closed_connections_are_found_among_many_other_flows() {
         rig.wait(0.002);
     }
 }
+
+#[test]
+fn no_server_sees_the_same_ends_within_a_minute_whoever_has_had_the_port_since() {
+    let (mut rig, mut ports) = (Rig::new(FOUR_PORTS), 1..);
+    for _ in 0..2 {
+        let mut seen = BTreeSet::new();
+        for server in [1, 2, 3].into_iter().cycle().take(40) {
+            let (from, to) = (subscriber(1, ports.next().unwrap()), with_port(SERVER, server));
+            let Ok(external) = open(&mut rig, from, to) else { continue };
+            assert!(seen.insert((external, to)), "{to} sees {external} again");
+            let last = nearly_close(&mut rig, from, to);
+            rig.outbound(&last).unwrap();
+            rig.take_over();
+        }
+        assert_eq!(seen.len(), 12);
+        crate::forwards::wait(&mut rig, 62);
+    }
+    assert_eq!(rig.records().len(), 4);
+}
