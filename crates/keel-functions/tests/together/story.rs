@@ -4,7 +4,7 @@
 //! meet again and again, under each policy and in each state.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 
 use keel_functions::{DropReason, Forward, Outcome, Protocol, Realm, SessionEvent};
 use keel_state::Side::{self, Inside, Outside};
@@ -60,6 +60,8 @@ pub struct Story {
     protocols: Vec<Protocol>,
     favourite_keys: Vec<String>,
     connections: u32,
+    /// Whether the cluster may still have a lease that the policy no longer allows.
+    has_forbidden_lease: bool,
     /// Each subscriber's last customer, and whether its session is open.
     customers: BTreeMap<String, (u32, bool)>,
 }
@@ -125,6 +127,7 @@ impl Story {
             protocols,
             favourite_keys,
             connections: 0,
+            has_forbidden_lease: false,
             customers: BTreeMap::new(),
         };
         story.say(format_args!("{shards} shards are founded with\n{}", story.draft.text()));
@@ -139,7 +142,8 @@ impl Story {
                 _ if self.cluster.now() % 10.0 > 1.5 => self.wait(),
                 0..3 => self.use_ftp(),
                 3..6 => self.use_pcp(),
-                6..25 => self.open_any(),
+                6..8 => self.use_peer(),
+                8..25 => self.open_any(),
                 25..68 => self.return_to_a_flow(),
                 68..71 => self.account(),
                 71 => self.make_room(),
@@ -409,30 +413,9 @@ impl Story {
             .externals(|_| true)
             .choose(&mut self.random)
             .map_or(0, |it| it.port() ^ self.pick(&[0, 1, 4]));
-        let ask = |story: &mut Self, lifetime_s: u8| {
-            let (own, ports) = (
-                address.to_ipv6_mapped().octets(),
-                [inside.port(), suggested].map(u16::to_be_bytes).concat(),
-            );
-            let request = [
-                &[2, 1, 0, 0, 0, 0, 0, lifetime_s][..],
-                &own,
-                &[7; 12],
-                &[protocol as u8, 0, 0, 0],
-                &ports,
-                &[0; 16],
-            ];
-            let request = wire::udp_with(inside, SocketAddrV4::new(pcp.address, 5351), &request.concat());
-            story.cluster.rig.pair.parks = false;
-            let (left, _) = story.cluster.rig.outcome(Inside, &request);
-            let answer = &left.first().filter(|(_, it)| it[9] == Protocol::Udp as u8)?.1[28..];
-            let port = u16::from_be_bytes([answer[42], answer[43]]);
-            let external = SocketAddrV4::new(<[u8; 4]>::try_from(&answer[56..]).unwrap().into(), port);
-            story.say(format_args!(
-                "PCP says {} and {external} for {protocol} {inside}, {lifetime_s} s",
-                answer[3]
-            ));
-            (answer[3] == 0).then(|| Forward::new(protocol, external, inside))
+        let ask = |story: &mut Self, lifetime_s| {
+            let external = story.ask_pcp(pcp.address, (protocol, inside), suggested, lifetime_s, None);
+            external.ok().map(|it| Forward::new(protocol, it, inside))
         };
         let (ends, granted) = (
             Ends { protocol, realm: None, inside: inside.into(), remote: self.any_server() },
@@ -443,12 +426,97 @@ impl Story {
         }
         self.read_log();
         self.fail();
-        for side in [Outside, Inside] {
-            let remote = self.any_server();
-            self.open(side, Ends { remote, ..ends }, granted.unwrap().external.into());
+        let (granted, called) = (granted.unwrap(), Ends { remote: self.any_server(), ..ends });
+        self.open(Outside, called, granted.external.into());
+        self.open(Inside, ends, granted.external.into());
+        if self.random.random_bool(0.7) {
+            assert!(ask(self, 0).is_some(), "a mapping cannot be ended");
+        } else {
+            self.turn_pcp_off_under(granted, called);
         }
-        assert!(ask(self, 0).is_some(), "a mapping cannot be ended");
-        self.judge.end_lease();
+        self.judge.end_lease(granted);
+    }
+
+    /// Its former caller tries again, and so does another, before the lease has noticed.
+    fn turn_pcp_off_under(&mut self, lease: Forward, called: Ends) {
+        let (with, mut without) = (self.draft.clone(), self.draft.clone());
+        without.remove(PCP);
+        self.has_forbidden_lease = true;
+        assert!(self.apply(without), "PCP cannot be turned off");
+        self.note(if self.has_forbidden_lease { "PCP is turned off" } else { "--rejudge ends a lease" });
+        for remote in [called.remote, self.any_server()] {
+            self.judge.end_lease(lease);
+            self.open(Outside, Ends { remote, ..called }, lease.external.into());
+        }
+        self.has_forbidden_lease = false;
+        self.cluster.rig.end_flows(|it| it.is_lease());
+        self.judge.end_lease(lease);
+        self.apply(with);
+    }
+
+    /// A host asks by PEER for a flow that is live, sleeps, has ended or is new.
+    fn use_peer(&mut self) {
+        let has_way =
+            |it: &&Flow| it.ends.realm.is_none() && has_ports(it.ends.protocol) && !it.is_invitation();
+        let sleeper = self.judge.sleepers().filter(has_way).choose(&mut self.random);
+        let flow = sleeper.or(self.judge.flows.iter().filter(has_way).choose(&mut self.random));
+        let (Some(pcp), Some(mut ends)) = (self.judge.terms.settings.pcp, flow.map(|it| it.ends)) else {
+            return;
+        };
+        if self.random.random_bool(0.3) {
+            ends.remote = self.any_server();
+        }
+        let (SocketAddr::V4(inside), SocketAddr::V4(remote)) = (ends.inside, ends.remote) else { return };
+        let is_open = self
+            .judge
+            .live()
+            .chain(self.judge.sleepers())
+            .all(|it| it.ends != ends || it.state == State::Open);
+        if !is_open
+            || self.judge.terms.subscriber(&ends).is_none()
+            || !self.judge.terms.class(&ends).translates
+        {
+            return;
+        }
+        let woken = self.cluster.woken();
+        let answer = self.ask_pcp(pcp.address, (ends.protocol, inside), 0, 1, Some(remote));
+        self.judge.peer(ends, answer, self.cluster.woken() > woken);
+        self.read_log();
+        // It has no connection, which other tests begin.
+        self.kill(|it| it.ends == ends && it.state == State::Unanswered);
+    }
+
+    /// Sends a MAP, or a PEER if there is a `remote` end. Returns the external end, or else the result code if there is an answer.
+    fn ask_pcp(
+        &mut self,
+        server: Ipv4Addr,
+        (protocol, inside): (Protocol, SocketAddrV4),
+        suggested: u16,
+        lifetime_s: u8,
+        remote: Option<SocketAddrV4>,
+    ) -> Result<SocketAddrV4, Option<u8>> {
+        let of_peer = remote
+            .map(|it| [&it.port().to_be_bytes()[..], &[0; 2], &it.ip().to_ipv6_mapped().octets()].concat());
+        let request = [
+            &[2, 1 + u8::from(remote.is_some()), 0, 0, 0, 0, 0, lifetime_s][..],
+            &inside.ip().to_ipv6_mapped().octets(),
+            &[7; 12],
+            &[protocol as u8, 0, 0, 0],
+            &[inside.port(), suggested].map(u16::to_be_bytes).concat(),
+            &[0; 16],
+            &of_peer.unwrap_or_default(),
+        ];
+        let request = wire::udp_with(inside, SocketAddrV4::new(server, 5351), &request.concat());
+        self.cluster.rig.pair.parks = false;
+        let (left, _) = self.cluster.rig.outcome(Inside, &request);
+        let answer = &left.first().filter(|(_, it)| it[9] == Protocol::Udp as u8).ok_or(None)?.1[28..];
+        let port = u16::from_be_bytes([answer[42], answer[43]]);
+        let external = SocketAddrV4::new(<[u8; 4]>::try_from(&answer[56..60]).unwrap().into(), port);
+        self.say(format_args!(
+            "PCP says {} and {external} for {protocol} {inside} to {remote:?}, {lifetime_s} s",
+            answer[3]
+        ));
+        if answer[3] == 0 { Ok(external) } else { Err(Some(answer[3])) }
     }
 
     /// Goes on with a flow that is live, closed or resting, or uses its ports again.
@@ -572,7 +640,8 @@ impl Story {
             if was_called {
                 self.note("a moving subscriber is called");
             }
-            let forbidden = self.judge.rejudge(&moved);
+            let forbidden =
+                self.judge.rejudge(&moved) + usize::from(std::mem::take(&mut self.has_forbidden_lease));
             self.note(if forbidden > 0 { "--rejudge ends flows" } else { "--rejudge" });
             self.read_log();
             self.finish_ending();

@@ -1,6 +1,6 @@
 //! Ports that a subscriber asks for in so many words (gateways.md, pcp.md).
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 
 use keel_functions::{DropReason, Forward, Gateway, Protocol};
 use keel_state::Side::Inside;
@@ -159,9 +159,52 @@ impl Judge {
         true
     }
 
-    /// For the last one that was granted.
-    pub fn end_lease(&mut self) {
-        let free = self.now + self.terms.settings.nat.port_rest_s + FORWARD_LATE_S;
-        self.former_forwards.extend(self.terms.forwards.pop().map(|it| (it, free)));
+    /// A `lease` has ended, and its port's rest begins about now.
+    pub fn end_lease(&mut self, lease: Forward) {
+        self.terms.forwards.retain(|it| *it != lease);
+        self.former_forwards.push((lease, self.now + self.terms.settings.nat.port_rest_s + FORWARD_LATE_S));
+    }
+
+    /// PEER has been answered with an external end or a result code. It does what a packet of the flow would, but shortens nothing.
+    pub fn peer(&mut self, ends: Ends, answer: Result<SocketAddrV4, Option<u8>>, has_woken: bool) {
+        use DropReason::*;
+        let reasons: &[DropReason] = match answer {
+            Err(Some(8)) => &[PoolFull, TableFull, BacklogFull],
+            Err(Some(10)) => &[Quota, ClosedQuota, RateLimit],
+            _ => &[Rule],
+        };
+        let known = self.live().chain(self.sleepers()).find(|it| it.ends == ends).cloned();
+        let payers = [Inside, known.as_ref().map_or(Inside, |it| it.payer)];
+        let reason =
+            reasons.iter().find(|&&it| payers.iter().any(|&payer| self.may_refuse(payer, &ends, it)));
+        let as_packet = |segment: Segment| {
+            let segment = (ends.protocol == Protocol::Tcp).then_some(segment);
+            let packet =
+                Packet { protocol: ends.protocol, realm: None, from: ends.inside, to: ends.remote, segment };
+            (
+                packet,
+                answer
+                    .map(|it| Packet { from: it.into(), ..packet })
+                    .map_err(|_| *reason.unwrap_or(&reasons[0])),
+            )
+        };
+        if let Some(flow) = known {
+            let (packet, fate) = as_packet(Segment {
+                step: Step::Ack,
+                connection: flow.connection,
+                is_clients: flow.opener == Inside,
+            });
+            if has_woken || flow.rest.is_none() {
+                self.occasions
+                    .insert(if has_woken { "PEER wakes a flow" } else { "PEER prolongs a flow" }.to_owned());
+                self.outbound(packet, fate, has_woken);
+                let at = self.find(|it| it.ends == ends).unwrap();
+                return self.flows[at].deadline = self.flows[at].deadline.max(flow.deadline);
+            } else if !self.check_waking(&ends, packet, fate, false) {
+                return;
+            }
+        }
+        let (packet, fate) = as_packet(Segment { step: Step::Syn, connection: 0, is_clients: true });
+        self.outbound(packet, fate, has_woken);
     }
 }

@@ -177,7 +177,7 @@ impl Judge {
         let forbidden = self.live().chain(self.sleepers()).filter(|it| !is_allowed(it));
         let forbidden = Vec::from_iter(forbidden.map(|it| it.ends));
         let may_go_on = self.live().filter(|it| {
-            self.now < it.former_until
+            (self.now < it.former_until || self.may_have_sleeping_former(it))
                 && !is_allowed(it)
                 && is_allowed(&Flow { opener: it.opener.opposite(), ..(*it).clone() })
         });

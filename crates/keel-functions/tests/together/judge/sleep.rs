@@ -26,13 +26,24 @@ pub struct Sleep {
 #[derive(Clone, Copy)]
 pub struct Fault {
     ended_at: f64,
+    /// Of the first of those that have followed each other so closely that a record may have slept through all.
+    first_at: f64,
     /// A timeout that is raised afterwards need not lengthen a sleep.
     pub has_same_timeouts: bool,
 }
 
 impl Judge {
     pub fn note_fault(&mut self) {
-        self.fault = Some(Fault { ended_at: self.now, has_same_timeouts: true });
+        let last = self.fault.filter(|it| self.now < it.ended_at + LONGEST_TIMEOUT_S + LATE_S);
+        let first_at = last.map_or(self.now, |it| it.first_at);
+        self.fault = Some(Fault { ended_at: self.now, first_at, has_same_timeouts: true });
+    }
+
+    /// Whether a flow may have a former connection that sleeps, and would take the place of one that is forbidden.
+    pub(super) fn may_have_sleeping_former(&self, flow: &Flow) -> bool {
+        let tcp_s = self.terms.class(&flow.ends).timeouts.tcp_s;
+        self.fault
+            .is_some_and(|it| it.first_at < flow.former_until && self.now < it.ended_at + tcp_s + LATE_S)
     }
 
     /// For a flow that has just timed out.
