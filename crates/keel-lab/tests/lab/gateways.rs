@@ -4,15 +4,18 @@ use std::collections::BTreeSet;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use etherparse::TcpHeader;
 use keel_lab::Spec;
 use keel_lab::addresses::{Side, ipv6_subscriber, through_nat64};
-use keel_lab::cluster::Wire;
+use keel_lab::cluster::{Flow, Wire};
 use keel_lab::system::{command, wait};
 
 use crate::apply::apply;
-use crate::support::{TestLab, server, spec};
+use crate::support::packets::{Forger, tcp_packet, udp_packet};
+use crate::support::{QUIET, TestLab, server, spec};
 
 const FETCHES: usize = 24;
+const KNOCKING_PORT: u16 = 555;
 
 fn page() -> String {
     (0..30_000).map(|line| format!("{line}\n")).collect()
@@ -48,8 +51,26 @@ fn fetch(lab: &TestLab, options: &str, server: &str, times: usize) -> Result<usi
     Ok(BTreeSet::from_iter(ports).len())
 }
 
-fn serve_through_a_kill(wire: Wire) -> Result<()> {
-    let lab = TestLab::of(&Spec { ipv6: true, wire, ..spec(3, &[])? })?;
+/// Has a host that no subscriber has called try each port that `flows` have, and the server try those of its calls again.
+fn knock(forger: &Forger, flows: &[Flow]) -> Result<()> {
+    for Flow { protocol, external, remote, .. } in flows {
+        let has_served = protocol == "tcp" && remote.port() == 20;
+        for from in
+            [server(2, 20), server(2, 69)].into_iter().chain(has_served.then(|| server(1, KNOCKING_PORT)))
+        {
+            let mut syn = TcpHeader::new(from.port(), external.port(), 1, 1000);
+            syn.syn = true;
+            forger.send(&match &protocol[..] {
+                "tcp" => tcp_packet(*from.ip(), *external.ip(), syn, &[])?,
+                _ => udp_packet(from, *external, b"knock")?,
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn serve_through_a_kill(wire: Wire, settings: &[&str]) -> Result<()> {
+    let lab = TestLab::of(&Spec { ipv6: true, wire, ..spec(3, settings)? })?;
     start_servers(&lab)?;
     let active = "--interface 100.64.0.1 --ftp-port 100.64.0.1";
     let error = fetch(&lab, active, "ftp://198.19.0.1", 1).expect_err("the gateway is off").to_string();
@@ -75,6 +96,8 @@ fn serve_through_a_kill(wire: Wire) -> Result<()> {
             (lab.counter("ftp_ports_opened")? >= 9).then_some(()).context("too few")
         })?;
         let flows = lab.cluster().flows(&["--subscriber", "100.64.0.1"])?;
+        let forger = Forger::new(&lab.host(Side::Outside))?;
+        knock(&forger, &flows)?;
         lab.cluster().kill(lab.node_named(&flows[0].node)?)?;
         assert!(!fetches[0].is_finished(), "the transfers ended before the kill");
         for (fetch, (options, server)) in fetches.into_iter().zip(&cases) {
@@ -84,16 +107,29 @@ fn serve_through_a_kill(wire: Wire) -> Result<()> {
                 "curl {options} has lost its control connection"
             );
         }
+        let listed = || wait::until("the flows", || lab.cluster().flows(&["--subscriber", "100.64.0.1"]));
+        knock(&forger, &listed()?)?;
+        wait::sleep(QUIET)?;
+        let has_knocked = |it: &&Flow| {
+            it.remote.ip() == server(2, 0).ip() || it.protocol == "tcp" && it.remote.port() == KNOCKING_PORT
+        };
+        let let_in = listed()?.iter().filter(has_knocked).count();
+        ensure!(let_in == 0, "{let_in} callers got in that no gateway had invited");
         Ok(())
     })
 }
 
 #[test]
 fn active_ftp_and_tftp_work_through_a_kill_and_through_nat64() -> Result<()> {
-    serve_through_a_kill(Wire::Vxlan)
+    serve_through_a_kill(Wire::Vxlan, &[])
+}
+
+#[test]
+fn so_they_do_with_shared_mappings() -> Result<()> {
+    serve_through_a_kill(Wire::Vxlan, &["nat.mapping=endpoint-independent"])
 }
 
 #[test]
 fn so_they_do_on_rings() -> Result<()> {
-    serve_through_a_kill(Wire::Memif)
+    serve_through_a_kill(Wire::Memif, &[])
 }
