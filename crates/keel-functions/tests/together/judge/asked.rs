@@ -21,7 +21,7 @@ impl Flow {
 impl Judge {
     fn may_lack_room(&self, ends: &Ends) -> bool {
         use DropReason::*;
-        [Quota, ClosedQuota, RateLimit, TableFull, BacklogFull]
+        [Quota, ClosedQuota, RateLimit, TableFull, BacklogFull, PoolFull]
             .into_iter()
             .any(|it| self.may_refuse(Inside, ends, it))
     }

@@ -251,10 +251,13 @@ impl Judge {
         if self.terms.class(ends).block_limit.is_none_or(|it| self.most_blocks_of(&subscriber) < it) {
             return;
         }
-        let mut others = self.flows.iter_mut().filter(|it| it.has(ends, external) && it.ends != *ends);
-        let last = others.next_back().filter(|it| it.is_finished && it.subscriber == subscriber);
+        let mut others =
+            Vec::from_iter(self.flows.iter_mut().filter(|it| it.has(ends, external) && it.ends != *ends));
+        // A later flow of a shared port may have ended before it.
+        others.sort_by_key(|it| it.rest.is_none());
+        let last = others.pop().filter(|it| it.is_finished && it.subscriber == subscriber);
         if let Some(flow) = last.filter(|it| !matches!(it.port, Port::Forwarded))
-            && others.all(|it| it.rest.is_some())
+            && others.iter().all(|it| it.rest.is_some())
         {
             flow.rest = Some([0.0, self.now + LATE_S]);
             self.occasions.insert("a closed connection's port is used again".to_owned());
