@@ -77,7 +77,9 @@ use keel_cluster::Registration;
 use keel_functions::{CollectorProtocol, EventKind, FlowEvent, LogEntry, Sinks};
 use keel_state::ShardId;
 
-pub(crate) use self::accounts::{AccountLines, Attribution, FindReports, Found, Keeper, Session};
+pub(crate) use self::accounts::{
+    AccountLines, Attribution, FindReports, Found, Keeper, Session, while_in_contact,
+};
 pub use self::answer::{Answer, Holding};
 pub use self::archive::Archive;
 pub use self::block::{Block, Search, Subject};

@@ -151,8 +151,9 @@ impl Page {
                     printable(&format!("{account}, in session {session} on {nas}, last reported at {until}")),
                 );
             }
-            if sessions.is_empty() && not_searched.is_empty() {
-                add("Account", "none is reported".to_owned());
+            if sessions.is_empty() {
+                let doubt = if not_searched.is_empty() { "" } else { " on the disks that could be read" };
+                add("Account", format!("none is reported{doubt}"));
             }
             not_searched.iter().for_each(|node| add("Account", format!("not searched for on {node}")));
         }

@@ -66,6 +66,10 @@ pub enum FormerFlows {
     SilentSince(i64),
     /// Every one.
     All,
+    /// Those that were opened between these times, however busy they are and whenever they come to be ended.
+    #[serde(rename = "Opened@17")]
+    #[allow(missing_docs)]
+    Opened { from_ms: Option<i64>, until_ms: i64 },
 }
 
 impl FormerFlows {
@@ -74,9 +78,17 @@ impl FormerFlows {
         Self::SilentSince(began_ms.saturating_sub(SECOND_MS))
     }
 
-    /// For an address that has changed hands at `time_ms`, if that was only just before a `report` came.
-    fn if_prompt(time_ms: i64, report: &SessionReport) -> Option<Self> {
-        (report.came_ms.saturating_sub(time_ms) <= ROUNDING_MS).then_some(Self::All)
+    /// Whether to end these leaves none of the `others`.
+    fn covers(self, others: Self) -> bool {
+        match (self, others) {
+            (Self::SilentSince(ours), Self::SilentSince(theirs)) => ours >= theirs,
+            _ => self == Self::All || self == others,
+        }
+    }
+
+    /// As a node of that `format` would have it.
+    fn in_format(self, format: Format) -> Self {
+        if format.runtime < 17 && matches!(self, Self::Opened { .. }) { Self::All } else { self }
     }
 
     /// Flows from before a report's session, which are left by a customer of whom nothing has been heard.
@@ -110,10 +122,13 @@ impl Session {
         if report.event != SessionEvent::Stop {
             return (session, former);
         }
-        match FormerFlows::if_prompt(report.time_ms, report) {
-            Some(former) => (Self { account: NOBODY, ..session }, Some(former)),
-            None => (session, Some(FormerFlows::SilentSince(report.time_ms.saturating_add(SECOND_MS)))),
+        if !report.is_promptly_after(report.time_ms) {
+            return (session, Some(FormerFlows::SilentSince(report.time_ms.saturating_add(SECOND_MS))));
         }
+        // The flows from before a contested stay may be those of a customer who is still there.
+        let from_ms = session.is_contested.then_some(session.stay.began_ms);
+        let former = FormerFlows::Opened { from_ms, until_ms: report.time_ms.saturating_add(ROUNDING_MS) };
+        (Self { account: from_ms.map_or(NOBODY, |_| session.account), ..session }, Some(former))
     }
 
     /// The same for a report about another session, if that has the address after this one. What its Stop ends is left out.
@@ -122,10 +137,11 @@ impl Session {
             (self.stay.order_of(report), Self::begun_by(report, self.past_with(self.id, report.session)));
         let is_stop = report.event == SessionEvent::Stop;
         if self.past.contains(&report.session) {
-            self.stay.is_stamped_before(report).filter(|&is_later| is_later)?;
-            if self.is_contested && self.past[0] == report.session {
-                return Some((next, None));
+            if self.is_contested && self.past[0] == report.session && report.event != SessionEvent::Start {
+                return (report.time_ms.saturating_add(SECOND_MS) > self.stay.began_ms)
+                    .then_some((next, None));
             }
+            self.stay.is_stamped_before(report).filter(|&is_later| is_later)?;
             // Its id is in use again, or the address has come back to it.
             (order == Order::After && !is_stop && (report.age_s.is_some() || self.stay.has_stopped))
                 .then_some(())?;
@@ -141,10 +157,10 @@ impl Session {
             }
             Order::After if self.account == NOBODY => Some((next, FormerFlows::left_for(report))),
             Order::After if self.account == next.account => Some((next, None)),
-            Order::After => {
-                let late = FormerFlows::before(report.began_ms()).max(since_last);
-                Some((next, Some(FormerFlows::if_prompt(report.began_ms(), report).unwrap_or(late))))
+            Order::After if report.is_promptly_after(report.began_ms()) => {
+                Some((next, Some(FormerFlows::Opened { from_ms: None, until_ms: report.came_ms })))
             }
+            Order::After => Some((next, Some(FormerFlows::before(report.began_ms()).max(since_last)))),
         }
     }
 
@@ -205,7 +221,7 @@ impl Session {
 pub enum Obstacle {
     /// The shard has its part of `subscribers.max_sessions`.
     NoRoom,
-    /// Each of the subscriber's flows must first be shown to [`Middlebox::end_former`].
+    /// These must first be ended by a [`Handover`](crate::Handover).
     Flows(FormerFlows),
 }
 
@@ -226,7 +242,7 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// Stores what these `reports` say, in their order, unless they end more flows than have `ended`. It is for
-    /// [the shard of the session](Plan::shard_of_session).
+    /// [the shard of the session](Plan::shard_of_session). Only a node of format 16 sends more than one.
     pub fn note_session(
         &self,
         state: &mut State<'_, L>,
@@ -242,31 +258,14 @@ impl<L: Layout> Middlebox<L> {
         }
         let take = |(session, so_far): (_, Option<FormerFlows>), report| {
             let (session, former) = Session::after(session, report);
-            (Some(session), so_far.max(former))
+            (Some(session), so_far.max(former.map(|it| it.in_format(self.format()))))
         };
         let (Some(session), former) = reports.iter().fold((known, None), take) else { return Ok(()) };
-        if let Some(former) = former.filter(|_| former > ended) {
+        if let Some(former) = former.filter(|&it| !ended.is_some_and(|ended| ended.covers(it))) {
             return Err(Obstacle::Flows(former));
         }
         let record = Typed::new(keys, session.stored(state.now(), self.format()));
         state.put_even_if_full(slot, &record).map(drop).ok_or(Obstacle::NoRoom)
-    }
-
-    /// [Ends](Self::end) a flow, if it is one of its subscriber's `former` ones.
-    pub fn end_former(&mut self, state: &mut State<'_, L>, former: FormerFlows, flow: &Flow<L>) -> bool {
-        let Some((_, flow)) = crate::mapping::find(state, Side::Inside, flow) else { return false };
-        let silent_ms = match crate::mapping::ForwardRecord::of(flow).lease() {
-            Some(lease) => state.now().millis_since(lease.granted).into(),
-            None => self.silent_ms(state, &flow),
-        };
-        let is_former = match former {
-            FormerFlows::All => true,
-            FormerFlows::SilentSince(time_ms) => {
-                let ago_ms = (self.calendar_ms() as i64).saturating_sub(time_ms);
-                silent_ms >= ago_ms.clamp(0, LIFETIME.as_millis() as i64)
-            }
-        };
-        is_former && self.end(state, &flow)
     }
 }
 

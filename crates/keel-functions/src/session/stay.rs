@@ -46,6 +46,11 @@ impl SessionReport {
         self.time_ms.saturating_sub(SECOND_MS * i64::from(self.age_s.unwrap_or(0)))
     }
 
+    /// Whether it came so soon after a time that it is taken to be about the present.
+    pub(super) fn is_promptly_after(&self, time_ms: i64) -> bool {
+        self.came_ms.saturating_sub(time_ms) <= ROUNDING_MS
+    }
+
     /// One from the future is left out, since every later session would seem to have come before it.
     fn credible_stamp_s(&self) -> Option<u32> {
         self.stamp_s.filter(|&it| SECOND_MS * i64::from(it) <= self.came_ms.saturating_add(ROUNDING_MS))

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_functions::{
-    DropReason, Explanation, Flow, FormerFlows, Layout, Middlebox, Narrow, Obstacle, Occupancy, Plan, Policy,
-    SessionReport, Settings, SubscriberName,
+    DropReason, Explanation, Flow, FormerFlows, Handover, Layout, Middlebox, Narrow, Obstacle, Occupancy,
+    Plan, Policy, SessionReport, Settings, SubscriberName,
 };
 use keel_packet::tcp::Kind;
 use keel_packet::{Headers, Transport};
@@ -208,12 +208,20 @@ impl<L: Layout> Rig<L> {
             Err(Obstacle::Flows(former)) => former,
             outcome => return outcome,
         };
-        let records = self.pair.owner().store(shard).unwrap().records_from(Slot(0)).map(|(_, it)| *it);
-        let is_theirs = |it: &Flow<L>| (it.is_flow() || it.is_lease()) && it.subscriber() == subscriber.id();
-        for flow in Vec::from_iter(records.filter(is_theirs)) {
-            self.pair.transact(shard, |function, state| _ = function.end_former(state, former, &flow));
-        }
+        self.hand_over(shard, &mut Handover::new(subscriber.id(), former), usize::MAX);
         offer(self, Some(former))
+    }
+
+    /// Takes up to the `most` steps, and returns how many.
+    pub fn hand_over(&mut self, shard: ShardId, handover: &mut Handover, most: usize) -> usize {
+        let mut steps = 0;
+        while steps < most && !handover.is_done() {
+            self.pair.transact(shard, |function, state| {
+                function.hand_over(state, handover).expect("the table has groups")
+            });
+            steps += 1;
+        }
+        steps
     }
 
     /// Brings the runs in the log into line with the policy, as the node does by itself.

@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 
 use keel_functions::FormerFlows::{All, SilentSince};
 use keel_functions::SessionEvent::{Interim, Start, Stop};
-use keel_functions::{DropReason, Flow, Obstacle, SessionEvent, SessionReport, SubscriberName};
+use keel_functions::{DropReason, Flow, Handover, Obstacle, SessionEvent, SessionReport, SubscriberName};
 use keel_state::ShardId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -206,7 +206,7 @@ fn an_address_may_come_back_to_an_open_session() {
 
 #[test]
 fn an_older_session_that_outlasts_its_line_leaves_the_present_customer_alone() {
-    for events in [&[Stop][..], &[Interim], &[Interim, Interim]] {
+    for events in [&[Stop][..], &[Interim], &[Interim, Interim], &[Interim, Stop]] {
         let mut line = Line::new(ROOM);
         line.tell(2, Start, 0);
         line.open(2);
@@ -216,6 +216,23 @@ fn an_older_session_that_outlasts_its_line_leaves_the_present_customer_alone() {
         line.tell(2, Stop, 6 + 3 * events.len() as u32);
         assert_eq!(line.live(), [0; 0], "{events:?}");
     }
+}
+
+#[test]
+fn the_present_customer_takes_the_address_back_from_a_dead_line_without_stamps_too() {
+    let mut line = Line::new(ROOM);
+    let tell = |line: &mut Line, customer, event, age_s| {
+        line.take(SessionReport { stamp_s: None, ..line.dated(customer, event, age_s) });
+        line.wait(4);
+    };
+    tell(&mut line, 2, Start, 0);
+    tell(&mut line, 1, Interim, 3604);
+    tell(&mut line, 2, Interim, 8);
+    line.open(2);
+    tell(&mut line, 1, Stop, 3612);
+    assert_eq!(line.live(), [2]);
+    tell(&mut line, 2, Stop, 16);
+    assert_eq!(line.live(), [0; 0]);
 }
 
 #[test]
@@ -350,7 +367,9 @@ fn a_late_stop_tells_the_customers_apart_across_any_change_and_a_restart() {
 
 #[test]
 fn no_flow_counts_as_silent_from_before_the_policy_had_room_for_sessions() {
-    let mut line = Line::new("");
+    // Its tables are made once, and must be fit for sessions later.
+    let mut line = Line::new("subscribers.max_sessions = 10");
+    line.rig.apply("");
     line.wait(10);
     line.open(1);
     let running = line.rig.apply("timeouts.udp_s = 7000");
@@ -359,11 +378,13 @@ fn no_flow_counts_as_silent_from_before_the_policy_had_room_for_sessions() {
     let plan = std::sync::Arc::new(running.with_policy(&next).unwrap());
     line.rig.pair.functions_mut().for_each(|it| it.set_plan(plan.clone()));
     line.wait(10);
-    let (before, after, flow) = (line.now_ms() - 15_000, line.now_ms() - 5000, line.rig.records()[0]);
-    line.rig.pair.transact(ShardId(0), |function, state| {
-        assert!(!function.end_former(state, SilentSince(before), &flow));
-        assert!(function.end_former(state, SilentSince(after), &flow));
-    });
+
+    line.move_away();
+    for (ago_ms, live) in [(15_000, vec![1]), (5000, vec![])] {
+        let mut handover = Handover::new(line.subscriber.id(), SilentSince(line.now_ms() - ago_ms));
+        line.rig.hand_over(ShardId(0), &mut handover, usize::MAX);
+        assert_eq!(line.live(), live);
+    }
 }
 
 #[test]
@@ -553,4 +574,96 @@ fn a_late_report_ends_only_the_former_customers_mappings() {
     line.take(line.aged(2, Interim, 400));
     let leases = line.rig.records().into_iter().filter(Flow::is_lease);
     assert_eq!(Vec::from_iter(leases.map(|it| it.inside().port())), [2]);
+}
+
+const FULL_CONE: &str = "nat.mapping = 'endpoint-independent'\nnat.filtering = 'endpoint-independent'";
+
+#[test]
+fn the_next_customer_gets_no_port_that_the_last_one_had() {
+    // The flow may have begun to rest before the Stop.
+    for (kind, idle_s) in ["", FULL_CONE].into_iter().flat_map(|it| [(it, 1), (it, 40)]) {
+        let mut line = Line::new(&format!("subscribers.max_sessions = 10\ntimeouts.udp_s = 30\n{kind}"));
+        line.tell(1, Start, 0);
+        let old = line.rig.open(CLIENT).unwrap();
+        line.wait(idle_s);
+        line.tell(1, Stop, 3 + idle_s as u32);
+        line.move_away();
+        assert_ne!(line.rig.open(CLIENT).unwrap(), old, "{kind}, {idle_s}");
+        assert_eq!(line.rig.inbound(&wire::udp(wire::SERVER, old)), Err(DropReason::NoFlow));
+    }
+}
+
+#[test]
+fn nor_can_it_ask_for_the_port_of_the_last_ones_mapping() {
+    let mut line = Line::new(&format!("{ROOM}\n{}", pcp::ON));
+    line.tell(1, Start, 0);
+    let (old, _) = pcp::granted(&mut line.rig, &pcp::map(CLIENT, 0, 7000)).unwrap();
+    line.rig.inbound(&wire::udp(wire::SERVER, old)).unwrap();
+    line.tell(1, Stop, 3);
+    let mut ask = |wait_s| {
+        line.wait(wait_s);
+        let (new, _) = pcp::granted(&mut line.rig, &pcp::map(CLIENT, old.port(), 7000)).unwrap();
+        pcp::granted(&mut line.rig, &pcp::map(CLIENT, 0, 0)).unwrap();
+        new == old
+    };
+    assert_eq!([0, 10, 300].map(&mut ask), [false, false, true]);
+}
+
+#[test]
+fn callers_that_come_during_a_handover_keep_no_port_open() {
+    for late_s in [0, 5] {
+        let mut line = Line::new(&format!("{ROOM}\n{FULL_CONE}"));
+        let (port, mut callers) = (line.rig.open(CLIENT).unwrap(), 1000..);
+        let mut call = |line: &mut Line| {
+            line.rig.inbound(&wire::udp(wire::with_port(wire::SERVER, callers.next().unwrap()), port)).is_ok()
+        };
+        let former = keel_functions::FormerFlows::Opened { from_ms: None, until_ms: line.now_ms() };
+        line.wait(late_s);
+        assert!((0..300).all(|_| call(&mut line)));
+        let (mut handover, mut steps) = (Handover::new(line.subscriber.id(), former), 0);
+        while !handover.is_done() {
+            line.rig.hand_over(ShardId(0), &mut handover, 100);
+            (0..20).for_each(|_| _ = call(&mut line));
+            steps += 1;
+        }
+        assert!(steps > 2 && !call(&mut line) && line.live().is_empty(), "{late_s}");
+    }
+}
+
+#[test]
+fn a_prompt_message_that_waits_ends_only_what_was_open_when_it_came() {
+    for (event, waits_s, moves) in
+        [Stop, Start].into_iter().flat_map(|it| [(it, 0, false), (it, 5, false), (it, 5, true)])
+    {
+        let mut line = Line::new(ROOM);
+        line.tell(1, Start, 0);
+        line.open(1);
+        let report = if event == Stop { line.dated(1, Stop, 3) } else { line.dated(2, Start, 0) };
+        line.wait(3);
+        line.open(2);
+        match moves {
+            true => line.move_away(),
+            // The last customer's server goes on sending.
+            false => {
+                _ = line.rig.inbound(&wire::udp(wire::SERVER, line.rig.records()[1].external())).unwrap()
+            }
+        }
+        line.wait(waits_s);
+        line.rig.account(line.subscriber, report).unwrap();
+        assert_eq!(line.live(), [2], "{event:?}, {waits_s}, {moves}");
+    }
+}
+
+#[test]
+fn a_handover_reads_only_about_as_many_records_as_its_subscriber_has() {
+    let mut line = Line::new(&format!("{ROOM}\nflows.max = 20000"));
+    for n in 0..5000 {
+        line.rig.open(wire::subscriber(10 + n % 500, 1000 + (n / 500) as u16)).unwrap();
+    }
+    (1..=10).for_each(|port| line.open(port));
+    line.move_away();
+    let mut handover = Handover::new(line.subscriber.id(), All);
+    let read = line.rig.hand_over(ShardId(0), &mut handover, usize::MAX);
+    assert!(handover.is_done() && read <= 60, "{read}");
+    assert_eq!(line.rig.live_flows(), 5000);
 }

@@ -37,7 +37,10 @@ pub fn run(input: &[u8]) {
                 if let Err(Obstacle::Flows(former)) =
                     function.note_session(state, subscriber, &[report], None)
                 {
-                    before.iter().filter(is_theirs).for_each(|it| _ = function.end_former(state, former, it));
+                    let mut handover = keel_functions::Handover::new(subscriber.id(), former);
+                    while !handover.is_done() {
+                        function.hand_over(state, &mut handover).expect("the table has groups");
+                    }
                     let stored = function.note_session(state, subscriber, &[report], Some(former));
                     assert!(stored.is_ok(), "its flows have ended, and it is not stored");
                 }

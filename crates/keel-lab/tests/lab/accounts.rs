@@ -179,6 +179,25 @@ fn sessions_outlast_the_nodes_that_heard_of_them() -> Result<()> {
     Ok(())
 }
 
+/// The Stop has none of the three times, so only the socket knows when it came.
+#[test]
+fn a_stop_that_waits_for_a_paused_node_leaves_the_next_customers_flows() -> Result<()> {
+    let (lab, address) = (lab(spec(3, &[])?)?, "Framed-IP-Address=100.64.0.1");
+    let open = |port| UdpFlow::open(&lab, subscriber(1, port), server(1, port));
+    report(&lab, 0, "Start", "alice", address)?;
+    let (of_alice, to) = (open(5000)?, Network::Cluster.node(0).to_string());
+    lab.cluster().pause(0)?;
+    let of_next = thread::scope(|scope| {
+        let stop =
+            scope.spawn(|| radclient(&lab, &to, SECRET, "-r 5 -t 10", &message("Stop", "alice", address)));
+        let of_next = wait::sleep(2 * SESSION).and_then(|()| open(5001));
+        lab.cluster().resume(0)?;
+        stop.join().expect("sending does not panic").and(of_next)
+    })?;
+    expect_blocked(&of_alice.server, of_alice.external, &of_alice.client)?;
+    of_next.expect_alive()
+}
+
 /// One subscriber has a late Stop of the customer before, and the other a Start whose Stop is lost.
 #[test]
 fn sessions_outlast_the_moves_that_fixed_addresses_make_and_a_kill() -> Result<()> {
@@ -369,13 +388,13 @@ fn every_login_that_freeradius_passes_on_is_on_two_disks_after_a_kill() -> Resul
     let home_server = |node| {
         let address = Network::Cluster.node(node);
         format!(
-            "home_server n{node} {{\ntype = acct\nipaddr = {address}\nport = 1813\nsecret = \"{SECRET}\"\nresponse_window = 2\nzombie_period = 1\nstatus_check = none\n}}\n"
+            "home_server n{node} {{\ntype = acct\nipaddr = {address}\nport = 1813\nsecret = \"{SECRET}\"\nresponse_window = 2\nzombie_period = 1\nstatus_check = request\nusername = keel\ncheck_interval = 6\n}}\n"
         )
     };
     let config = format!(
         "prefix = /usr\nlocalstatedir = {folder}\nlibdir = /usr/lib/freeradius\npidfile = {folder}/pid\nlogdir = {folder}\nmax_requests = 65536\nlog {{\ndestination = stderr\n}}\n\
          client bng {{\nipaddr = 127.0.0.1\nsecret = bng\n}}\n{}{}\
-         home_server_pool keel {{\ntype = fail-over\nhome_server = n3\nhome_server = n0\n}}\nrealm keel {{\nacct_pool = keel\n}}\nmodules {{\n}}\n\
+         home_server_pool keel {{\ntype = fail-over\nhome_server = n3\nhome_server = n0\n}}\nrealm keel {{\nacct_pool = keel\nnostrip\n}}\nmodules {{\n}}\n\
          server default {{\nlisten {{\ntype = acct\nipaddr = 127.0.0.1\nport = 1813\n}}\npreacct {{\nupdate control {{\n&Proxy-To-Realm := keel\n}}\n}}\n}}\n",
         home_server(3),
         home_server(0)

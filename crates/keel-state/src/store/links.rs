@@ -15,6 +15,13 @@ impl Links {
         Self(Flat::zeroed(nodes))
     }
 
+    /// Which of so many `lists` is that of a `key`.
+    #[inline(always)]
+    pub fn pick(key: u64, lists: u32) -> u32 {
+        let round = |value: u64| (value ^ value >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (((round(round(key)) >> 32) * u64::from(lists)) >> 32) as u32
+    }
+
     pub fn touch(&mut self) {
         self.0.touch();
     }

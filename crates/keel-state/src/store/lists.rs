@@ -95,9 +95,7 @@ impl Lists {
 
     #[inline(always)]
     fn head_of(&self, key: u64) -> u32 {
-        let round = |value: u64| (value ^ value >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let lists = self.slots.div_ceil(SLOTS_FOR_LIST as u32);
-        self.slots + (((round(round(key)) >> 32) * u64::from(lists)) >> 32) as u32
+        self.slots + Links::pick(key, self.slots.div_ceil(SLOTS_FOR_LIST as u32))
     }
 }
 

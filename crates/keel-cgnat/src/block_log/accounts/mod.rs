@@ -10,4 +10,4 @@ mod store;
 pub(crate) use self::attribution::{Attribution, Session};
 pub(crate) use self::search::{FindReports, Found};
 pub(super) use self::sites::Sites;
-pub(crate) use self::store::{AccountLines, Keeper};
+pub(crate) use self::store::{AccountLines, Keeper, while_in_contact};

@@ -11,17 +11,18 @@ use keel_state::{Member, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::block_log::directory::ACCOUNT_FILES;
 use crate::block_log::report::Report;
 use crate::block_log::requests::{PATIENCE, ask};
 use crate::block_log::time::HOUR_MS;
-use crate::block_log::{Contacts, Files};
+use crate::block_log::{Files, Host};
 use crate::process::calendar_ms;
 
 /// A disk that has failed is the last to be asked for so long, since it may hang.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Asks a node to add these lines to its files of one hour, and to sync them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -71,12 +72,13 @@ impl Keeper {
     pub async fn store<'a>(
         &mut self,
         reports: impl Iterator<Item = &'a Report>,
-        contacts: &Contacts,
+        host: &impl Host,
     ) -> Result<()> {
         let lines = AccountLines::of(reports);
         if lines.by_file.is_empty() {
             return Ok(());
         }
+        let contacts = host.contacts().await.context("the node is too busy to say who is in contact")?;
         self.failed_at.retain(|_, at| at.elapsed() < HOLD_DOWN);
         let mut candidates = Vec::from_iter([&contacts.me].into_iter().chain(contacts.ranked()));
         let (mut first, mut failure) = (None, anyhow!("too few other servers are in contact"));
@@ -92,7 +94,9 @@ impl Keeper {
                 return Err(failure);
             };
             let node = candidates.remove(best);
-            match self.store_at(node, node.member == contacts.me.member, &lines).await {
+            let storing = self.store_at(node, node.member == contacts.me.member, &lines);
+            match while_in_contact(host, node.member, storing).await.context("it is out of contact").flatten()
+            {
                 Ok(()) if first.replace(node).is_some() => return Ok(()),
                 Ok(()) => {}
                 Err(error) => {
@@ -112,5 +116,29 @@ impl Keeper {
             .await
             .context("no answer")??
             .map_err(anyhow::Error::msg)
+    }
+}
+
+/// The result of some `work`, unless a `node` drops out of contact first. One that has died would hold up messages for as long as it is waited for.
+pub(crate) async fn while_in_contact<T>(
+    host: &impl Host,
+    node: Member,
+    work: impl Future<Output = T>,
+) -> Option<T> {
+    let loss = async {
+        loop {
+            sleep(LOOK_EVERY).await;
+            if host
+                .contacts()
+                .await
+                .is_some_and(|it| it.present.iter().chain([&it.me]).all(|it| it.member != node))
+            {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        result = work => Some(result),
+        () = loss => None,
     }
 }

@@ -116,7 +116,7 @@ impl Who {
     }
 
     fn rows_in(&self, bytes: &[u8]) -> Result<Vec<Row>> {
-        let notices = notices::read(&encoding_rs::UTF_8.decode(bytes).0, &self.clock);
+        let notices = notices::read(&encoding_rs::UTF_8.decode(bytes).0, &self.clock, &self.note);
         notices.unwrap_or_else(|| sheet::read(bytes, &self.clock, &self.note))
     }
 

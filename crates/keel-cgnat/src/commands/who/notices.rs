@@ -8,11 +8,11 @@ use jiff::tz::TimeZone;
 use serde_json::Value;
 
 use super::question::{Clock, Question};
-use super::sheet::{Row, external};
+use super::sheet::{Row, external, is_note, is_of_question};
 use crate::spreadsheet::Spreadsheet;
 
-/// `None` if the text is in none of those formats.
-pub(super) fn read(text: &str, clock: &Clock) -> Option<Result<Vec<Row>>> {
+/// `None` if the text is in none of those formats. The operator has named some columns as `notes`.
+pub(super) fn read(text: &str, clock: &Clock, notes: &[String]) -> Option<Result<Vec<Row>>> {
     if text.trim_start_matches(|it: char| it == '[' || it.is_whitespace()).starts_with('{') {
         return Some(xarf(text, clock));
     }
@@ -31,7 +31,13 @@ pub(super) fn read(text: &str, clock: &Clock) -> Option<Result<Vec<Row>>> {
         let has = |title: &str| titles.iter().filter(|it| *it == title).count() == 1;
         let is_prefix = |it: &&str| ["ip", "asn", "geo"].iter().all(|end| has(&format!("{it}{end}")));
         let prefix = ["src_", ""].into_iter().find(is_prefix).filter(|_| has("timestamp"))?;
-        Some(shadowserver(&titles, records, prefix, clock))
+        // An operator's own sheet may have those columns too, and whatever else it says of its questions must not be passed over.
+        let known = ["timestamp", "start_time", "end_time", &format!("{prefix}ip"), &format!("{prefix}port")];
+        let says_more = titles.iter().any(|it| is_of_question(it) && !known.contains(&it.as_str()));
+        let is_described = ["asn", "geo"].iter().any(|end| is_note(&format!("{prefix}{end}"), notes));
+        let is_tagged = has("tag") || has("infection");
+        let has_own_times = !is_tagged && (clock.zone.is_some() || has("start_time") || has("end_time"));
+        (!says_more && !is_described && !has_own_times).then(|| shadowserver(&titles, records, prefix, clock))
     })
 }
 
@@ -154,7 +160,7 @@ mod tests {
         "timestamp,ip,protocol,port,tag,asn,geo\r\n2027-01-31 17:59:07,198.18.0.7,udp,5000,007,64496,ZZ\r\n";
 
     fn rows(text: &str) -> Result<Vec<Row>> {
-        read(text, &Clock { zone: TimeZone::get("Asia/Tokyo").ok(), tolerance: None })
+        read(text, &Clock { zone: TimeZone::get("Asia/Tokyo").ok(), tolerance: None }, &[])
             .expect("it is a notice")
     }
 
@@ -180,7 +186,28 @@ mod tests {
                 "{rows:?}"
             );
         }
-        assert!(read("timestamp,ip,port\n2027-01-31 17:59:07,198.18.0.7,5000", &Clock::default()).is_none());
+        assert!(
+            read("timestamp,ip,port\n2027-01-31 17:59:07,198.18.0.7,5000", &Clock::default(), &[]).is_none()
+        );
+    }
+
+    #[test]
+    fn a_sheet_that_says_more_than_a_report_would_is_not_taken_for_one() {
+        let is_report = |more: &str, zone: Option<&str>, notes: &[&str]| {
+            let clock = Clock { zone: zone.map(|it| TimeZone::get(it).unwrap()), tolerance: None };
+            let notes = Vec::from_iter(notes.iter().map(|&it| it.to_owned()));
+            read(
+                &format!("timestamp,ip,asn,geo,{more}\n2027-01-31 17:59:07,198.18.0.7,1,ZZ,7"),
+                &clock,
+                &notes,
+            )
+            .is_some()
+        };
+        assert!(is_report("port", None, &[]));
+        assert!(!is_report("port", Some("Asia/Tokyo"), &[]) && !is_report("tag", None, &["geo"]));
+        for title in ["time zone", "end", "end time", "source port", "src_port"] {
+            assert!(!is_report(title, None, &[]), "{title}");
+        }
     }
 
     #[test]

@@ -76,12 +76,17 @@ impl Column {
     }
 }
 
+/// Whether a column is part of a question, by its `title`.
+pub(super) fn is_of_question(title: &str) -> bool {
+    Column::titled(title).is_some()
+}
+
 fn letters(title: &str) -> String {
     title.to_lowercase().chars().filter(|it| it.is_alphanumeric()).collect()
 }
 
 /// Whether a column is a note by its `title`, or is one of those that the operator has `named`.
-fn is_note(title: &str, named: &[String]) -> bool {
+pub(super) fn is_note(title: &str, named: &[String]) -> bool {
     let title = letters(title);
     let stem = ["id", "no", "number"].iter().find_map(|it| title.strip_suffix(it)).unwrap_or(&title);
     NOTES.contains(&stem) || named.iter().any(|it| letters(it) == title)

@@ -1,6 +1,7 @@
 //! What the accounting server tells the operator.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -56,13 +57,11 @@ impl Board {
         self.state().troubles.insert(Outcome::Stored, (Instant::now(), words));
     }
 
-    /// Of a batch.
-    pub(super) fn note_failure(&self, failure: Option<anyhow::Error>) {
-        let troubles = &mut self.state().troubles;
-        match failure.map(|error| format!("RADIUS messages are not answered: {error:#}")) {
-            Some(words) => troubles.insert(Outcome::Unanswered, (Instant::now(), words)),
-            None => troubles.remove(&Outcome::Unanswered),
-        };
+    /// Other messages may be answered all the while, so only time ends the warning.
+    pub(super) fn note_unanswered(&self, datagrams: usize, why: impl Display) {
+        self.count(Outcome::Unanswered, datagrams);
+        let words = format!("RADIUS messages are not answered: {why}");
+        self.state().troubles.insert(Outcome::Unanswered, (Instant::now(), words));
     }
 
     pub fn add_to(&self, status: &mut FunctionStatus) {
@@ -82,5 +81,19 @@ impl Board {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_that_are_answered_do_not_end_the_warning_of_others() {
+        let (board, mut status) = (Board::default(), FunctionStatus::default());
+        board.note_unanswered(1, "no room");
+        board.count(Outcome::Stored, 1);
+        board.add_to(&mut status);
+        assert_eq!(status.troubles, ["RADIUS messages are not answered: no room"]);
     }
 }

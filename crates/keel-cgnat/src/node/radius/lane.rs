@@ -1,15 +1,16 @@
 //! Takes batches of accounting messages to two disks and to their subscribers' shards, and only then answers them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
 use keel_functions::{Obstacle, Plan, Realm, SubscriberName};
 use keel_state::ShardId;
 use tokio::net::UdpSocket;
-use tokio::sync::mpsc::Receiver;
+use tokio::sync::Mutex;
+use tokio::sync::mpsc::{self, Receiver, Sender};
 use tokio::time::sleep;
 
 use super::board::{Board, Outcome};
@@ -17,12 +18,17 @@ use super::owners::Owners;
 use crate::admin::{Notice, Notices};
 use crate::block_log::{Host, Keeper, Report};
 
-/// Messages in one batch.
+/// A batch is full once its messages are about so many subscribers.
 const BATCH: usize = 4096;
 /// Each batch costs some syncs and connections, so messages gather for so long first.
 const GATHER: Duration = Duration::from_millis(10);
 /// A prefix of more subscribers than this ends the flows of only so many.
 pub(super) const MOST_SUBSCRIBERS: usize = 256;
+
+/// Messages that may wait. More would be answered only after their clients have asked again.
+const QUEUE: usize = 65_536;
+/// A message is tried again for so long, which outlasts a failover. Its client would wait longer before it asks again.
+const TRIED_FOR: Duration = Duration::from_millis(1500);
 
 /// A message that waits for its answer.
 pub(super) struct Pending {
@@ -31,6 +37,44 @@ pub(super) struct Pending {
     pub says_delay: bool,
     pub response: Vec<u8>,
     pub reports: Vec<Report>,
+    /// How many subscribers it is about.
+    pub subscribers: usize,
+    /// When it was first tried, once it is on the disks.
+    pub tried_at: Option<Instant>,
+}
+
+/// Several lanes may take from one, so that no message waits behind a batch that is held up.
+pub(super) struct Queue {
+    sender: Sender<Pending>,
+    receiver: Mutex<Receiver<Pending>>,
+    board: Board,
+}
+
+impl Queue {
+    pub fn new(board: Board) -> Self {
+        let (sender, receiver) = mpsc::channel(QUEUE);
+        Self { sender, receiver: Mutex::new(receiver), board }
+    }
+
+    pub fn push(&self, message: Pending) {
+        if self.sender.try_send(message).is_err() {
+            self.board.note_unanswered(1, "more come than can be stored");
+        }
+    }
+
+    async fn next_batch(&self) -> Vec<Pending> {
+        let mut receiver = self.receiver.lock().await;
+        let mut batch = Vec::from_iter(receiver.recv().await);
+        sleep(GATHER).await;
+        let mut subscribers = batch.iter().map(|it| it.subscribers.max(1)).sum::<usize>();
+        while subscribers < BATCH
+            && let Ok(message) = receiver.try_recv()
+        {
+            subscribers += message.subscribers.max(1);
+            batch.push(message);
+        }
+        batch
+    }
 }
 
 pub(super) struct Lane<H> {
@@ -40,55 +84,70 @@ pub(super) struct Lane<H> {
     pub board: Board,
 }
 
+/// What the owners have made of a message.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    Done,
+    Uncertain,
+    NoRoom,
+}
+
 impl<H: Host> Lane<H> {
-    pub async fn run(mut self, mut queue: Receiver<Pending>, socket: &UdpSocket) {
-        while let Some(first) = queue.recv().await {
-            sleep(GATHER).await;
-            let mut batch = Vec::from_iter(
-                [first].into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok())).take(BATCH),
-            );
-            let count = batch.len();
-            let outcome = self.settle(&mut batch).await;
-            self.board.note_failure(outcome.err());
-            self.board.count(Outcome::Stored, batch.len());
-            self.board.count(Outcome::Unanswered, count - batch.len());
-            for Pending { sender, response, .. } in batch {
-                // The client asks again.
-                let _ = socket.send_to(&response, sender).await;
+    pub async fn run(mut self, queue: &Queue, socket: &UdpSocket) {
+        loop {
+            let (batch, began) = (queue.next_batch().await, Instant::now());
+            let progress = self.settle(&batch).await;
+            let progress =
+                progress.inspect_err(|why| self.board.note_unanswered(batch.len(), format_args!("{why:#}")));
+            for (mut message, progress) in batch.into_iter().zip(progress.unwrap_or_default()) {
+                match progress {
+                    Progress::Done => {
+                        self.board.count(Outcome::Stored, 1);
+                        // The client asks again.
+                        let _ = socket.send_to(&message.response, message.sender).await;
+                    }
+                    Progress::Uncertain if message.tried_at.get_or_insert(began).elapsed() < TRIED_FOR => {
+                        queue.push(message)
+                    }
+                    Progress::Uncertain => self
+                        .board
+                        .note_unanswered(1, "the sessions of some shards' subscribers cannot be stored"),
+                    Progress::NoRoom => self.board.note_unanswered(
+                        1,
+                        "a shard has no room for more sessions; raise `subscribers.max_sessions`",
+                    ),
+                }
             }
         }
     }
 
-    /// Leaves those in the `batch` that may be answered.
-    async fn settle(&mut self, batch: &mut Vec<Pending>) -> Result<()> {
-        let (messages, plan) = (std::mem::take(batch), self.host.plan());
+    /// Fails unless all of the `batch` is on two disks.
+    async fn settle(&mut self, batch: &[Pending]) -> Result<Vec<Progress>> {
+        let plan = self.host.plan();
         ensure!(
             plan.sessions_per_shard() > 0,
             "the policy has no `subscribers.max_sessions`; run `keel apply`"
         );
-        let contacts = self.host.contacts().await.context("the node is too busy to say who is in contact")?;
         let of_message = |it: &Pending| {
             Vec::from_iter(
                 it.reports.iter().flat_map(|report| notices(&plan, report, it.came_ms, it.says_delay)),
             )
         };
-        let notices = Vec::from_iter(messages.iter().map(of_message));
-        let storing = self.keeper.store(messages.iter().flat_map(|it| &it.reports), &contacts);
+        let notices = Vec::from_iter(batch.iter().map(of_message));
+        let unstored = batch.iter().filter(|it| it.tried_at.is_none()).flat_map(|it| &it.reports);
         let telling = notices.iter().flatten().map(|&it| (it.shard, it)).collect();
-        let (stored, outcomes) = tokio::join!(storing, self.owners.tell(&self.host, telling, Notices));
+        let (stored, outcomes) = tokio::join!(
+            self.keeper.store(unstored, &self.host),
+            self.owners.tell(&self.host, telling, Notices)
+        );
         stored.context("they do not reach two disks")?;
         let outcomes = BTreeMap::from_iter(outcomes);
-        let is_stored = |it: &Notice| matches!(outcomes.get(&it.subscriber), Some(None));
-        let is_done = |(_, notices): &(_, &Vec<Notice>)| notices.iter().all(is_stored);
-        batch.extend(messages.into_iter().zip(&notices).filter(is_done).map(|(message, _)| message));
-        ensure!(
-            !outcomes.values().any(|it| matches!(it, Some(Obstacle::NoRoom))),
-            "a shard has no room for more sessions; raise `subscribers.max_sessions`"
-        );
-        let shards =
-            BTreeSet::from_iter(notices.iter().flatten().filter(|it| !is_stored(it)).map(|it| it.shard));
-        ensure!(shards.is_empty(), "the sessions of {} shards' subscribers cannot be stored", shards.len());
-        Ok(())
+        let progress = |it: &Notice| match outcomes.get(&it.subscriber) {
+            Some(None) => Progress::Done,
+            Some(Some(Obstacle::NoRoom)) => Progress::NoRoom,
+            _ => Progress::Uncertain,
+        };
+        Ok(notices.iter().map(|all| all.iter().map(progress).max().unwrap_or(Progress::Done)).collect())
     }
 }
 
@@ -119,4 +178,27 @@ pub(super) fn notices(plan: &Plan, report: &Report, came_ms: i64, says_delay: bo
     let Some(of_session) = report.of_session(came_ms, says_delay) else { return Vec::new() };
     let notice = |(shard, subscriber)| Notice { shard, subscriber, report: of_session };
     report.subscriber.into_iter().flat_map(|it| subscribers(plan, it)).map(notice).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_batch_is_bounded_by_its_subscribers_and_not_by_its_messages() {
+        let (queue, sender) = (Queue::new(Board::default()), ([192, 0, 2, 1], 1813).into());
+        for subscribers in [MOST_SUBSCRIBERS; 100] {
+            let (response, reports) = (Vec::new(), Vec::new());
+            queue.push(Pending {
+                sender,
+                came_ms: 0,
+                says_delay: false,
+                response,
+                reports,
+                subscribers,
+                tried_at: None,
+            });
+        }
+        assert_eq!(queue.next_batch().await.len(), BATCH / MOST_SUBSCRIBERS);
+    }
 }

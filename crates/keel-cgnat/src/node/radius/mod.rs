@@ -6,29 +6,28 @@ mod lane;
 mod message;
 mod owners;
 mod sessions;
+mod socket;
 
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
 use keel_functions::{Plan, SessionReport, SubscriberName};
-use socket2::SockRef;
 use tokio::net::UdpSocket;
-use tokio::sync::mpsc::{self, Sender};
 
 pub(super) use self::board::Board;
 use self::board::Outcome;
-use self::lane::{Lane, Pending};
+use self::lane::{Lane, Pending, Queue};
 use self::message::{Fault, LONGEST, Request};
 pub(super) use self::owners::Owners;
 pub(super) use self::sessions::{Sessions, store as store_sessions};
-use crate::block_log::{Files, Host, Keeper, Report, Status, runtime, timestamp};
+use self::socket::Arrivals;
+use crate::block_log::{Files, Host, Keeper, Report, runtime, timestamp};
 use crate::config::{Config, Radius};
-use crate::process::{calendar_ms, spawn};
+use crate::process::spawn;
 
-/// Messages that may wait in each lane. More would be answered only after their clients have asked again.
-const QUEUE: usize = 32_768;
-const RECEIVE_BUFFER: usize = 8 << 20;
+/// An address, the prefix of its link and a delegated one.
+const FEW_SUBSCRIBERS: usize = 3;
 
 struct Client {
     address: IpNet,
@@ -40,9 +39,9 @@ struct Server<H> {
     host: H,
     clients: Vec<Client>,
     board: Board,
-    /// Stops have a lane of their own, since they wait for flows to be ended.
-    stops: Sender<Pending>,
-    others: Sender<Pending>,
+    queue: Queue,
+    /// For messages about many subscribers, of which a few thousand would hold up all others.
+    wide_queue: Queue,
 }
 
 /// Starts its thread.
@@ -57,26 +56,29 @@ pub(super) fn start(
         Ok(Client { address: it.address, secret: it.secret()?, realm: it.realm })
     };
     let clients = settings.clients.iter().map(client).collect::<Result<_>>()?;
-    let socket = std::net::UdpSocket::bind(settings.listen)
+    let socket = socket::bind(settings.listen)
         .with_context(|| format!("cannot listen on {}; correct `radius.listen`", settings.listen))?;
-    SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER)?;
-    socket.set_nonblocking(true)?;
     let (board, credentials) = (Board::default(), config.credentials());
-    let [(stops, of_stops), (others, of_others)] = [(); 2].map(|()| mpsc::channel(QUEUE));
-    let [for_stops, for_others] = [(); 2].map(|()| Lane {
+    let [first, second, third, wide, also_wide] = [(); 5].map(|()| Lane {
         host: host.clone(),
         keeper: Keeper::new(files.clone(), credentials.clone()),
         owners: owners.clone(),
         board: board.clone(),
     });
-    let server = Server { host, clients, board: board.clone(), stops, others };
+    let [queue, wide_queue] = [(); 2].map(|()| Queue::new(board.clone()));
+    let server = Server { host, clients, board: board.clone(), queue, wide_queue };
     spawn("radius", move || {
         runtime().block_on(async {
             let socket = UdpSocket::from_std(socket).expect("this thread has a runtime");
+            let run = |lane: Lane<_>| lane.run(&server.queue, &socket);
+            let run_wide = |lane: Lane<_>| lane.run(&server.wide_queue, &socket);
             tokio::join!(
                 server.run(&socket),
-                for_stops.run(of_stops, &socket),
-                for_others.run(of_others, &socket)
+                run(first),
+                run(second),
+                run(third),
+                run_wide(wide),
+                run_wide(also_wide)
             );
         });
     })?;
@@ -100,26 +102,22 @@ pub fn rehearse(plan: &Plan, datagram: &[u8], now_ms: u64) -> Vec<(SubscriberNam
 
 impl<H: Host> Server<H> {
     async fn run(&self, socket: &UdpSocket) {
-        let mut buffer = [0; LONGEST];
+        let (mut buffer, mut arrivals) = ([0; LONGEST], Arrivals::at(socket));
         loop {
-            let Ok((len, sender)) = socket.recv_from(&mut buffer).await else { continue };
-            let outcome = match self.read(&buffer[..len], sender) {
+            let (len, sender, came_ms) = arrivals.next(&mut buffer).await;
+            match self.read(&buffer[..len], sender, came_ms) {
                 Ok(Pending { reports, response, .. }) if reports.is_empty() => {
                     let _ = socket.send_to(&response, sender).await;
-                    Some(Outcome::Ignored)
+                    self.board.count(Outcome::Ignored, 1);
                 }
-                Ok(pending) => {
-                    let lane =
-                        if pending.reports[0].event == Status::Stop { &self.stops } else { &self.others };
-                    lane.try_send(pending).err().map(|_| Outcome::Unanswered)
-                }
-                Err(outcome) => Some(outcome),
-            };
-            outcome.into_iter().for_each(|outcome| self.board.count(outcome, 1));
+                Ok(pending) if pending.subscribers > FEW_SUBSCRIBERS => self.wide_queue.push(pending),
+                Ok(pending) => self.queue.push(pending),
+                Err(outcome) => self.board.count(outcome, 1),
+            }
         }
     }
 
-    fn read(&self, datagram: &[u8], sender: SocketAddr) -> Result<Pending, Outcome> {
+    fn read(&self, datagram: &[u8], sender: SocketAddr, came_ms: u64) -> Result<Pending, Outcome> {
         let Client { secret, realm, .. } = self.client_at(sender.ip()).ok_or(Outcome::UnknownClient)?;
         let outcome = |fault| match fault {
             Fault::Malformed => Outcome::Malformed,
@@ -129,17 +127,29 @@ impl<H: Host> Server<H> {
             }
         };
         let request = Request::read(datagram, secret).map_err(outcome)?;
-        let came_ms = calendar_ms();
         let mut reports = request.reports(timestamp(came_ms), sender.ip(), *realm).map_err(outcome)?;
         // Customers whose packets do not come through here are none of the log's business.
         let plan = self.host.plan();
-        reports.retain(|it: &Report| it.subscriber.is_none_or(|it| !lane::subscribers(&plan, it).is_empty()));
+        let mut subscribers = 0;
+        reports.retain(|it: &Report| {
+            let count = it.subscriber.map(|it| lane::subscribers(&plan, it).len());
+            subscribers += count.unwrap_or(0);
+            count != Some(0)
+        });
         for prefix in reports.iter().filter_map(|it| it.subscriber).filter(|&it| lane::is_too_wide(&plan, it))
         {
             self.board.note_wide_prefix(prefix, lane::MOST_SUBSCRIBERS);
         }
         let (says_delay, response) = (request.says_delay(), request.response(secret));
-        Ok(Pending { sender, came_ms: came_ms as i64, says_delay, response, reports })
+        Ok(Pending {
+            sender,
+            came_ms: came_ms as i64,
+            says_delay,
+            response,
+            reports,
+            subscribers,
+            tried_at: None,
+        })
     }
 
     fn client_at(&self, sender: IpAddr) -> Option<&Client> {

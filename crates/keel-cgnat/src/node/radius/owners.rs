@@ -7,15 +7,13 @@ use std::time::Duration;
 use keel_node::admin::Credentials;
 use keel_node::function::FunctionRequest;
 use keel_state::{Entry, Member, ShardId};
-use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::admin::Outcomes;
-use crate::block_log::{Contacts, Host, ask};
+use crate::block_log::{Contacts, Host, ask, while_in_contact};
 
 /// For a node to answer. It is given up sooner if it drops out of contact.
 const PATIENCE: Duration = Duration::from_secs(5);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(in crate::node) struct Owners {
@@ -39,44 +37,34 @@ impl Owners {
         items: Vec<(ShardId, T)>,
         request: fn(Vec<T>) -> Q,
     ) -> Outcomes {
-        let (mut by_node, mut outcomes) = (BTreeMap::<_, Vec<_>>::new(), Outcomes::new());
+        let mut by_node = BTreeMap::<_, Vec<_>>::new();
         for (shard, item) in items {
             if let Some(&owner) = self.by_shard().get(&shard) {
                 by_node.entry(owner).or_default().push(item);
             }
         }
-        let (mut awaited, mut asking) = (Vec::new(), JoinSet::new());
+        let (mut asking, mut outcomes) = (Vec::new(), Outcomes::new());
         if !by_node.is_empty()
             && let Some(Contacts { me, present, .. }) = host.contacts().await
         {
             for node in present.into_iter().chain([me]) {
                 let Some(request) = by_node.remove(&node.member).map(request) else { continue };
-                let credentials = self.credentials.clone();
-                awaited.push(node.member);
-                asking.spawn(async move {
-                    let answer = timeout(PATIENCE, ask(&node, &credentials, &request)).await;
-                    (node.member, answer.ok().and_then(Result::ok))
-                });
+                let (member, credentials) = (node.member, self.credentials.clone());
+                let answer =
+                    async move { timeout(PATIENCE, ask(&node, &credentials, &request)).await.ok()?.ok() };
+                asking.push((member, tokio::spawn(answer)));
             }
         }
-        loop {
-            match timeout(LOOK_EVERY, asking.join_next()).await {
-                Ok(Some(Ok((node, answer)))) => {
-                    awaited.retain(|&it| it != node);
-                    outcomes.extend(answer.into_iter().flatten());
-                }
-                // A node that has died would hold up every message for as long as it is waited for.
-                Err(_) if host.contacts().await.is_none_or(|it| has_any(&it, &awaited)) => {}
-                _ => return outcomes,
-            }
+        for (node, mut answer) in asking {
+            outcomes.extend(
+                while_in_contact(host, node, &mut answer).await.and_then(|it| it.ok()?).unwrap_or_default(),
+            );
+            answer.abort();
         }
+        outcomes
     }
 
     fn by_shard(&self) -> MutexGuard<'_, BTreeMap<ShardId, Member>> {
         self.by_shard.lock().expect("nothing panics under this lock")
     }
-}
-
-fn has_any(contacts: &Contacts, runs: &[Member]) -> bool {
-    contacts.present.iter().chain([&contacts.me]).any(|it| runs.contains(&it.member))
 }

@@ -3,13 +3,13 @@
 //! The two may be on different nodes, so no transaction covers both. Instead the owner of the flows has a subscriber to itself from its
 //! first look until its answer: within the node by a [claim](super::claims), and in the cluster by doing it all in one epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use keel_functions::{Flow, FormerFlows, Layout, Middlebox, Obstacle, State, SubscriberId, SubscriberName};
+use keel_functions::{FormerFlows, Handover, Layout, Middlebox, Obstacle, State, SubscriberName};
 use keel_node::node::Handle;
 use keel_state::{Engine, Mark, ShardId};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -25,17 +25,17 @@ use crate::plan::within;
 const SHARDS_AT_ONCE: usize = 16;
 /// Each has one of the node's 64 connections while it asks other nodes, whose own questions must find one too.
 const BATCHES_AT_ONCE: usize = 32;
+/// Of handovers, before a worker goes back to its packets.
+const STEPS_AT_ONCE: usize = 4 * Handle::CHANGES;
 
 pub(in crate::node) struct Sessions {
     batches: Semaphore,
     claims: Claims,
-    /// One walk at a time.
-    turn: Arc<Mutex<()>>,
 }
 
 impl Default for Sessions {
     fn default() -> Self {
-        Self { batches: Semaphore::new(BATCHES_AT_ONCE), claims: Claims::default(), turn: Arc::default() }
+        Self { batches: Semaphore::new(BATCHES_AT_ONCE), claims: Claims::default() }
     }
 }
 
@@ -48,37 +48,54 @@ impl Sessions {
     ) -> Outcomes {
         let Ok(_place) = self.batches.try_acquire() else { return Outcomes::new() };
         let _claim = self.claims.take(notices.iter().map(|it| it.subscriber).collect()).await;
-        let mut reports = BTreeMap::<_, Vec<_>>::new();
-        for Notice { shard, subscriber, report } in notices {
-            reports.entry((shard, subscriber)).or_default().push(report);
-        }
-        let update =
-            |((shard, subscriber), reports)| (shard, SessionUpdate { subscriber, reports, ended: None });
-        let shares = by_shard(reports.into_iter().map(update));
-        let look = |(shard, updates)| Share::look::<L>(host.node.clone(), shard, updates);
-        let shares = at_once(Vec::from_iter(shares.map(look))).await;
-
-        let mut outcomes = offer(host, owners, &shares, |_| true).await;
-        let former_flows = |update: &SessionUpdate| match outcomes.get(&update.subscriber) {
-            Some(&Some(Obstacle::Flows(former))) => Some(former),
-            _ => None,
-        };
-        let clear = |mut share: Share| {
-            let former = share.updates.iter_mut().filter_map(|update| {
-                update.ended = Some(former_flows(update)?);
-                Some((update.subscriber.id(), update.ended?))
+        let (mut waiting, mut outcomes) = (BTreeMap::<_, VecDeque<_>>::new(), Outcomes::new());
+        notices.into_iter().for_each(|it| waiting.entry(it.subscriber).or_default().push_back(it));
+        // What a message ends depends on those before it, so a round takes one for each subscriber.
+        while !waiting.is_empty() {
+            let round = Vec::from_iter(waiting.values_mut().filter_map(VecDeque::pop_front));
+            let settled = settle(host, owners, round).await;
+            waiting.retain(|&subscriber, rest| {
+                let outcome = settled.get(&subscriber);
+                let goes_on = matches!(outcome, Some(None)) && !rest.is_empty();
+                outcomes.extend(outcome.filter(|_| !goes_on).map(|&it| (subscriber, it)));
+                goes_on
             });
-            let (former, turn) = (former.collect(), self.turn.clone());
-            async move { share.end_flows::<L>(former, &turn).await.map(|()| share) }
-        };
-        let shares = at_once(Vec::from_iter(shares.into_iter().map(clear))).await;
-        let later = offer(host, owners, &shares, |it| former_flows(it).is_some()).await;
-        outcomes.extend(later);
-
-        let confirm = |share: Share| async move { share.tenure.confirm::<L>().await.map(|()| share.updates) };
-        let updates = at_once(Vec::from_iter(shares.into_iter().map(confirm))).await.into_iter().flatten();
-        updates.filter_map(|it| outcomes.remove_entry(&it.subscriber)).collect()
+        }
+        outcomes
     }
+}
+
+/// For `notices` about different subscribers.
+async fn settle<L: Layout>(
+    host: &LogHost<L>,
+    owners: &Owners,
+    notices: Vec<Notice>,
+) -> BTreeMap<SubscriberName, Option<Obstacle>> {
+    let update = |Notice { shard, subscriber, report }| {
+        (shard, SessionUpdate { subscriber, reports: vec![report], ended: None })
+    };
+    let look = |(shard, updates)| Share::look::<L>(host.node.clone(), shard, updates);
+    let shares = at_once(Vec::from_iter(by_shard(notices.into_iter().map(update)).map(look))).await;
+
+    let mut outcomes = offer(host, owners, &shares, |_| true).await;
+    let former_flows = |update: &SessionUpdate| match outcomes.get(&update.subscriber) {
+        Some(&Some(Obstacle::Flows(former))) => Some(former),
+        _ => None,
+    };
+    let clear = |mut share: Share| {
+        let handovers = Vec::from_iter(share.updates.iter_mut().filter_map(|update| {
+            update.ended = Some(former_flows(update)?);
+            Some(Handover::new(update.subscriber.id(), update.ended?))
+        }));
+        async move { share.tenure.hand_over::<L>(handovers).await.map(|()| share) }
+    };
+    let shares = at_once(Vec::from_iter(shares.into_iter().map(clear))).await;
+    let later = offer(host, owners, &shares, |it| former_flows(it).is_some()).await;
+    outcomes.extend(later);
+
+    let confirm = |share: Share| async move { share.tenure.confirm::<L>().await.map(|()| share.updates) };
+    let updates = at_once(Vec::from_iter(shares.into_iter().map(confirm))).await.into_iter().flatten();
+    updates.filter_map(|it| outcomes.remove_entry(&it.subscriber)).collect()
 }
 
 /// Takes the chosen updates to their sessions' shards.
@@ -123,7 +140,7 @@ struct Share {
 }
 
 impl Share {
-    /// Notes which of them have no flows, and so need no walk.
+    /// Notes which of them have no flows, and so need no handover.
     async fn look<L: Layout>(node: Handle, shard: ShardId, updates: Vec<SessionUpdate>) -> Option<Self> {
         let look = |function: &mut Middlebox<L>, state: &mut State<'_, L>, update: SessionUpdate| {
             let has_flows = function.has_flows_of(state, update.subscriber.id())?;
@@ -131,30 +148,6 @@ impl Share {
         };
         let tenure = Tenure::begin::<L>(node, shard).await?;
         Some(Self { updates: tenure.transact(updates, look).await?, tenure })
-    }
-
-    /// `None` unless the backups know that they have ended.
-    async fn end_flows<L: Layout>(
-        &self,
-        former: BTreeMap<SubscriberId, FormerFlows>,
-        turn: &Mutex<()>,
-    ) -> Option<()> {
-        if former.is_empty() {
-            return Some(());
-        }
-        let (_turn, former) = (turn.lock().await, Arc::new(former));
-        let (theirs, mut flows) = (former.clone(), Vec::new());
-        let is_theirs = move |it: &Flow<L>| {
-            (it.is_flow() || it.is_lease()) && !it.is_resting() && theirs.contains_key(&it.subscriber())
-        };
-        let Tenure { node, shard, .. } = &self.tenure;
-        walk::records(node, *shard, walk::BETWEEN_PIECES, is_theirs, |_, flow| flows.push(*flow))
-            .await?
-            .then_some(())?;
-        let end = move |function: &mut Middlebox<L>, state: &mut State<'_, L>, flow: Flow<L>| {
-            Some(function.end_former(state, former[&flow.subscriber()], &flow))
-        };
-        self.tenure.transact(flows, end).await.map(drop)
     }
 }
 
@@ -192,6 +185,30 @@ impl Tenure {
             }
         }
         self.confirm::<L>().await.map(|()| results)
+    }
+
+    /// `None` unless they are done, and the backups know.
+    async fn hand_over<L: Layout>(&self, mut handovers: Vec<Handover>) -> Option<()> {
+        let &Self { ref node, shard, mark } = self;
+        while !handovers.is_empty() {
+            let work = move |engine: &mut Engine<Middlebox<L>>, now| {
+                engine.has_committed(mark)?;
+                for step in 0..STEPS_AT_ONCE {
+                    let Some(handover) = handovers.last_mut() else { break };
+                    match engine.transact(now, shard, |function, state| function.hand_over(state, handover)) {
+                        // The log may be full of the steps so far.
+                        None if step > 0 => break,
+                        outcome => outcome??,
+                    }
+                    handovers.pop_if(|it| it.is_done());
+                }
+                Some(handovers)
+            };
+            handovers = node.ask_worker(node.worker_of(shard), work).await??;
+            // That also leaves the worker time, and the log room.
+            self.confirm::<L>().await?;
+        }
+        Some(())
     }
 
     /// `None` unless the backups have everything so far, and the epoch has not ended.

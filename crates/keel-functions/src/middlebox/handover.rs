@@ -1,0 +1,140 @@
+//! An inside address goes to another customer: the last one's flows and leases end, and their ports rest where no inside end finds them.
+//!
+//! The work follows the [list](keel_state::Record::group) of that subscriber's records. New ones join its end, so a caller that gets in
+//! between two steps is reached too.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddrV4;
+
+use keel_state::{Bookmark, Side, Slot};
+
+use super::Middlebox;
+use crate::mapping::ForwardRecord;
+use crate::{Flow, FormerFlows, Layout, ROUNDING_MS, State, SubscriberId};
+
+/// The calendar and the shard's clock are each rounded.
+const CLOCKS_MS: i64 = 4;
+/// The first ends flows, the second the callers that it had passed, and the third finds the ports that those have left.
+const MOST_PASSES: u8 = 3;
+
+/// One subscriber's, as far as it has come.
+pub struct Handover {
+    subscriber: SubscriberId,
+    former: FormerFlows,
+    bookmark: Option<Bookmark>,
+    passes: u8,
+    /// Whether this pass may have left work behind it.
+    needs_another: bool,
+    /// The shared ports on which it has ended anything, each with its protocol.
+    ports: BTreeSet<(u8, SocketAddrV4)>,
+}
+
+impl Handover {
+    /// For the shard that has that subscriber's flows.
+    pub fn new(subscriber: SubscriberId, former: FormerFlows) -> Self {
+        Self { subscriber, former, bookmark: None, passes: 0, needs_another: false, ports: BTreeSet::new() }
+    }
+
+    /// Whether it needs no further step.
+    pub fn is_done(&self) -> bool {
+        self.passes == MOST_PASSES
+    }
+}
+
+impl<L: Layout> Middlebox<L> {
+    /// Takes one step, which sees to one record. It fails while the table is still one without room for sessions.
+    pub fn hand_over(&mut self, state: &mut State<'_, L>, handover: &mut Handover) -> Option<()> {
+        let subscriber = state.has_groups().then_some(handover.subscriber)?;
+        if let Some(slot) = state.next_in_group(subscriber.to_bits(), &mut handover.bookmark) {
+            let record_in =
+                |state: &State<'_, L>| state.peek(slot).copied().filter(|it| it.subscriber() == subscriber);
+            if let Some(record) = record_in(state).filter(|it| self.is_former(state, handover, slot, it)) {
+                self.end(state, &record);
+                let is_shared = record.shares_port() || record.is_lease();
+                handover.ports.extend(is_shared.then(|| port_of(&record)));
+                // One with many former connections has only been made overdue.
+                handover.needs_another |= is_shared || record.has_former();
+            }
+            if record_in(state).is_some_and(|it| self.is_unused_port(&it)) {
+                self.put_away(state, slot);
+            }
+        }
+        if handover.bookmark.is_none() {
+            handover.passes =
+                if std::mem::take(&mut handover.needs_another) { handover.passes + 1 } else { MOST_PASSES };
+        }
+        Some(())
+    }
+
+    /// Whether the record in `slot` is a flow or a lease that is to end.
+    fn is_former(&self, state: &State<'_, L>, handover: &Handover, slot: Slot, record: &Flow<L>) -> bool {
+        if record.is_resting() || !record.is_flow() && !record.is_lease() {
+            return false;
+        }
+        // However new a caller is, it has come for the last customer unless the subscriber has answered it.
+        if record.opener() == Side::Outside
+            && !record.is_answered()
+            && handover.ports.contains(&port_of(record))
+        {
+            return true;
+        }
+        let ago_ms = |time_ms: i64| (self.calendar_ms as i64).saturating_sub(time_ms);
+        let granted_ms =
+            ForwardRecord::of(*record).lease().map(|it| i64::from(state.now().millis_since(it.granted)));
+        // It is known only of a flow that has opened under this owner.
+        let age_ms = granted_ms.or(state.age_ms(slot).map(i64::from));
+        let is_later_than = |time_ms| age_ms.is_some_and(|it| it + CLOCKS_MS < ago_ms(time_ms));
+        let is_silent_since = |time_ms| {
+            !is_later_than(time_ms)
+                && granted_ms.unwrap_or_else(|| self.silent_ms(state, record)) >= ago_ms(time_ms).max(0)
+        };
+        match handover.former {
+            FormerFlows::All => true,
+            FormerFlows::SilentSince(time_ms) => is_silent_since(time_ms),
+            FormerFlows::Opened { from_ms: Some(from_ms), .. }
+                if age_ms.is_none_or(|it| it > ago_ms(from_ms) + CLOCKS_MS) =>
+            {
+                false
+            }
+            // An earlier owner may have opened it for the next customer while the message waited.
+            FormerFlows::Opened { until_ms, .. } if age_ms.is_none() && ago_ms(until_ms) > ROUNDING_MS => {
+                is_silent_since(until_ms)
+            }
+            FormerFlows::Opened { until_ms, .. } => !is_later_than(until_ms),
+        }
+    }
+
+    /// Whether a record has a port that nothing uses, and that its inside end could be given again. A tunnel's is in no packet.
+    fn is_unused_port(&self, record: &Flow<L>) -> bool {
+        if !record.holds_port() || record.is_tunnel() {
+            return false;
+        } else if !record.is_forward() {
+            return record.is_resting() && !record.is_set_aside();
+        }
+        let ends = record.as_ipv4();
+        let listed = self
+            .plan
+            .nat
+            .as_ref()
+            .and_then(|nat| nat.reserved.forward_at(Side::Outside, ends.protocol(), ends.external()));
+        listed.is_none() && !record.is_lease() && ForwardRecord::of(*record).contents().flows == 0
+    }
+
+    /// Lets such a port have the rest of its rest.
+    fn put_away(&self, state: &mut State<'_, L>, slot: Slot) {
+        let mut record = state.get(slot);
+        if !record.is_forward() {
+            return state.update(slot, &record.set_aside());
+        }
+        if !record.is_resting() {
+            record.rest_until(state.now().after(self.plan.port_rest()));
+        }
+        // The occupancy would not notice an update.
+        state.remove(slot);
+        state.insert(&record.set_aside()).expect("it takes the room that it had");
+    }
+}
+
+fn port_of<L: Layout>(record: &Flow<L>) -> (u8, SocketAddrV4) {
+    (record.protocol_number(), record.as_ipv4().external())
+}

@@ -1,0 +1,112 @@
+//! The records of each [group](Record::group), such as a subscriber's, so that work on one group takes no pass through the table.
+//!
+//! Every copy keeps the lists, so a new owner has them at once. A table has none of this unless it is [made for it](Derived::has_groups).
+
+use keel_memory::{Flat, prefetch_element};
+
+use super::Store;
+use super::links::Links;
+use crate::{Derived, Record, ShardTime, Slot};
+
+/// A table has one list for so many slots. Groups that have the same hash share it.
+const SLOTS_FOR_LIST: usize = 32;
+
+pub(super) struct Groups {
+    /// A node for each slot, and then one that stands before the first record of each list.
+    links: Links,
+    /// For each slot: when a transaction on this copy made its record, with the lowest bit set, or else zero.
+    made_at: Flat<u32>,
+}
+
+/// The memory that [groups](Derived::has_groups) add to a table of this `capacity`.
+pub fn bytes_for_groups(capacity: usize) -> usize {
+    nodes_for(capacity) * Links::BYTES_PER_NODE + capacity * size_of::<u32>()
+}
+
+fn nodes_for(capacity: usize) -> usize {
+    capacity + capacity.div_ceil(SLOTS_FOR_LIST)
+}
+
+impl Groups {
+    pub fn new(capacity: usize) -> Self {
+        Self { links: Links::new(nodes_for(capacity)), made_at: Flat::zeroed(capacity) }
+    }
+
+    pub fn touch(&mut self) {
+        self.links.touch();
+        self.made_at.touch();
+    }
+
+    /// For a slot whose record is about to go, or else to be this `new` one.
+    #[inline(always)]
+    pub fn prefetch(&self, slot: Slot, new: Option<&impl Record>) {
+        self.links.prefetch(slot.0);
+        if let Some(group) = new.and_then(Record::group) {
+            self.links.prefetch(self.head_of(group));
+            prefetch_element(&self.made_at, slot.index());
+        }
+    }
+
+    /// The record in `slot` was in the `old` group, and is in the `new` one.
+    #[inline(always)]
+    pub fn observe(&mut self, slot: Slot, old: Option<u64>, new: Option<u64>) {
+        if old != new {
+            old.inspect(|_| self.links.remove(slot.0));
+            new.inspect(|&group| self.join(slot, group));
+        }
+    }
+
+    #[inline(never)]
+    fn join(&mut self, slot: Slot, group: u64) {
+        self.links.insert_before(slot.0, self.head_of(group));
+        self.made_at[slot.index()] = 0;
+    }
+
+    #[inline(always)]
+    fn head_of(&self, group: u64) -> u32 {
+        let slots = self.made_at.len();
+        slots as u32 + Links::pick(group, slots.div_ceil(SLOTS_FOR_LIST) as u32)
+    }
+}
+
+/// Where a walk through one group is to go on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Bookmark {
+    slot: Slot,
+    /// These tell whether that slot still has the same record.
+    hash: u64,
+    made_at: u32,
+}
+
+impl<R: Record, D: Derived<R>> Store<R, D> {
+    #[inline(always)]
+    pub(crate) fn note_made(&mut self, slot: Slot, now: ShardTime) {
+        if let Some(groups) = &mut self.groups {
+            groups.made_at[slot.index()] = now.0 | 1;
+        }
+    }
+
+    pub(crate) fn age_ms(&self, slot: Slot, now: ShardTime) -> Option<u32> {
+        let made_at = self.groups.as_ref()?.made_at[slot.index()];
+        (made_at != 0).then(|| (now.0 | 1).wrapping_sub(made_at))
+    }
+
+    pub(crate) fn next_in_group(&self, group: u64, bookmark: &mut Option<Bookmark>) -> Option<Slot> {
+        let groups = self.groups.as_ref()?;
+        let head = groups.head_of(group);
+        let mark_at = |node: u32| {
+            let (slot, made_at) = (Slot(node), *groups.made_at.get(node as usize)?);
+            let record =
+                self.get(slot).filter(|it| it.group().is_some_and(|its| groups.head_of(its) == head))?;
+            Some(Bookmark { slot, hash: self.hash_of(record, 0), made_at })
+        };
+        let known = bookmark.take().filter(|&it| mark_at(it.slot.0) == Some(it));
+        let Bookmark { slot, .. } = known.or_else(|| mark_at(groups.links.next(head)))?;
+        *bookmark = mark_at(groups.links.next(slot.0));
+        Some(slot)
+    }
+
+    pub(crate) fn has_groups(&self) -> bool {
+        self.groups.is_some()
+    }
+}

@@ -1,0 +1,46 @@
+# A change of customer
+
+## The problem
+
+To end one subscriber's flows, a node walked its shard's whole table, and then ended what it had listed. At 1.7 million flows a node that took up to 15 s. Callers opened flows behind the walk.
+And a prompt message ended *all* flows, by then also the next customer's.
+
+## Finding a subscriber's records
+
+Only the last was built. The other figures are estimates.
+
+| Option | Memory for a slot | As a flow opens and ends | For a change |
+|---|---|---|---|
+| A generation in each flow, which packets compare with the subscriber's | None, but no bits are free | Nothing | A second miss of the cache for every packet |
+| A tag of 16 bits for each slot, searched with SIMD | 2 bytes | One store | 2 MB for a million slots. It still grows with the table |
+| The subscriber's blocks of ports | None | Nothing | No index leads from a port to its flows, and a firewall has no ports |
+| The lists of sleepers, closed connections and shared ports, with a fourth for the rest | None more | A flow changes lists as it closes | Four searches, in lists that other searches turn |
+| **A list for each subscriber** | 8.25 bytes | Two links each time | Its own records, and those of any subscriber with the same hash |
+
+A table has the lists only if it has room for sessions. That is one of its dimensions, so a policy that adds `subscribers.max_sessions` makes the tables anew anyway, and no code switches them on.
+
+A step reads one record and ends it in the same transaction, and a worker takes 512 steps at a time. New records join the end of the list, so the walk catches up with callers, and no fence against new flows is needed.
+The first version took 128 records in a transaction, and the test of all settings refused it for writing over 4 kB at once.
+
+## The fact that tells two customers' flows apart
+
+The exact fact is when a flow was opened. It needs about 22 bits, and a TCP flow's record has none: the ten of its credit are lent to the tracker, and the counts would wrap at 67 million packets.
+
+| Option | Verdict |
+|---|---|
+| Judge promptness as the flows are ended | A Stop that waited becomes a late one. The next Start then ends "the rest", which by then is its own customer's |
+| Each copy notes when it saw a record come | A copy that catches up notes times that are too late, and a new one knows nothing. That would spare the last customer's flows |
+| **The owner notes when it opens a flow**, in 4 bytes beside the table | Chosen. A time that is there is exact. A flow without one is older than this owner |
+
+So a prompt message ends what was *opened* before a time, and may wait for as long as it must. If the shard has changed owners and the message has waited over two seconds, it goes by silence, as a late one does.
+
+## What is left
+
+`former_timeouts` stays. A late message must spare a flow that the subscriber has used since, as the manual promises, and only the deadline says that. It must also work on an owner that is newer than the change.
+The time of opening now overrules it in one direction: a flow that this owner opened after the change is never ended. A flow that only its far end keeps busy still outlives a late Stop, until the next prompt Start.
+To tell that apart takes the time of the subscriber's last packet, which every outbound packet would have to write and replicate.
+
+`keel flows kill`, `--rejudge` and blackholes still list flows and then end them, so a caller can keep a busy full-cone port open through one of those. They cannot use the handover, since a cluster without sessions has no groups.
+The lists of each shared port's flows, which every table has, would serve: to end a flow would then end the others of its port that the command has chosen too.
+
+What the lists cost a cluster with sessions has not been counted in instructions.
