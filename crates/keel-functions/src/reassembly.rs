@@ -4,13 +4,15 @@
 //! that waits here has changed nothing and has not left, and is lost in a failure like any packet in flight.
 //!
 //! Subscribers share an address, so an *orphan*, whose datagram has lost another fragment, has the identity of a neighbour's datagram
-//! sooner or later. Two things keep it out of that: it is given up soon, and a joined datagram must pass any checksum that it has.
+//! sooner or later. Two things keep it out of that: a joined datagram must pass any checksum that it has, and a [distant](DISTANCE) fragment
+//! joins no others, unless it comes soon and the datagram has a checksum.
 
 use std::collections::BTreeMap;
+
 use std::hash::{BuildHasher, Hasher, RandomState};
 
 use hashbrown::HashTable;
-use keel_packet::fragment::{self, Fragment, Identity, Marks};
+use keel_packet::fragment::{self, Fragment, Identity, Integrity, Marks};
 use keel_state::{ShardTime, Tally};
 
 use crate::{DropReason, Note, Realm};
@@ -24,8 +26,10 @@ const OVERHEAD: usize = 256;
 const MOST_PIECES: usize = 128;
 /// RFC 6146, section 3.4, asks for two seconds or more. Longer would let identifications wrap (RFC 4963).
 const PATIENCE_MS: i32 = 2000;
-/// A datagram is given up when so many other fragments of its series have come since its last one, as by Linux's `ipfrag_max_dist`.
+/// A fragment is *distant* from the rest of its datagram if so many others of its series have come between, as by Linux's `ipfrag_max_dist`.
 const DISTANCE: u64 = 64;
+/// A series is all that a server sends to all the subscribers of an address, so mere reordering can do that. It holds no fragment up for longer.
+const REORDERED_MS: i32 = 100;
 /// The least that every link carries (RFC 791).
 const LEAST_MTU: usize = 68;
 
@@ -35,12 +39,16 @@ pub(crate) struct Whole {
 }
 
 struct Partial {
-    identity: Identity,
+    key: Key,
+    hash: u64,
+    series_hash: u64,
     /// Its place in [`Reassembly::by_age`].
     number: u64,
     began: ShardTime,
-    /// What [`Series::fragments`] was after its last fragment.
-    seen: u64,
+    /// When its last fragment came, and what [`Series::fragments`] was then.
+    seen: (ShardTime, u64),
+    /// Whether any of its fragments was.
+    is_distant: bool,
     /// Of the first fragment.
     header: Vec<u8>,
     /// By offset. They do not overlap.
@@ -55,22 +63,22 @@ struct Partial {
 /// Hosts of two realms may send fragments that look alike.
 type Key = (Option<Realm>, Identity);
 
-/// The datagrams that wait, of one [series](Identity::series).
+/// A [series](Identity::series) of which some datagrams wait.
 struct Series {
     key: Key,
     hash: u64,
+    waiting: usize,
     /// How many have come since none waited.
     fragments: u64,
-    /// In the order of their last fragments. There are at most [`DISTANCE`].
-    partials: Vec<Partial>,
 }
 
 #[derive(Default)]
 pub(crate) struct Reassembly {
+    partials: HashTable<Partial>,
     series: HashTable<Series>,
-    /// The hash of each datagram's series.
+    /// The hash of each partial.
     by_age: BTreeMap<u64, u64>,
-    /// Secret, since senders choose the keys. Nothing iterates over the table, so no run depends on it.
+    /// Secret, since senders choose the keys. Nothing iterates over the tables, so no run depends on it.
     hasher: RandomState,
     begun: u64,
     waiting: usize,
@@ -78,7 +86,7 @@ pub(crate) struct Reassembly {
 }
 
 impl Reassembly {
-    /// Returns the datagram if this completes it. All of one series belong to one shard, whose time `now` is.
+    /// Returns the datagram if this completes it. All of one datagram's fragments belong to one shard, whose time `now` is.
     pub fn add(
         &mut self,
         now: ShardTime,
@@ -86,51 +94,35 @@ impl Reassembly {
         fragment: &Fragment<'_>,
         notes: &mut Tally<Note>,
     ) -> Result<Option<Whole>, DropReason> {
-        let key = (realm, fragment.identity.series());
-        let hash = self.hash(&key);
-        let mut series = self.take(hash, |series| series.key == key).unwrap_or_else(|| Series {
-            key,
-            hash,
-            fragments: 0,
-            partials: Vec::new(),
+        let key = (realm, fragment.identity);
+        let hashes @ [hash, series_hash] = [key, series_of(key)].map(|it| self.hash(&it));
+        let count = self.series.find_mut(series_hash, |it| it.key == series_of(key)).map_or(0, |series| {
+            series.fragments += 1;
+            series.fragments
         });
-        let outcome = self.add_to(&mut series, now, fragment, notes);
-        self.put_back(series);
-        while self.charged > BYTES
-            && let Some((oldest, hash)) = self.by_age.pop_first()
-        {
-            let place = |series: &Series| series.partials.iter().position(|it| it.number == oldest);
-            if let Some(mut series) = self.take(hash, |series| place(series).is_some()) {
-                place(&series).inspect(|&at| self.release(&mut series, at).give_up(notes));
-                self.put_back(series);
-            }
-        }
-        outcome
-    }
-
-    fn add_to(
-        &mut self,
-        series: &mut Series,
-        now: ShardTime,
-        fragment: &Fragment<'_>,
-        notes: &mut Tally<Note>,
-    ) -> Result<Option<Whole>, DropReason> {
-        if series.partials.first().is_some_and(|it| series.fragments - it.seen >= DISTANCE) {
-            self.release(series, 0).give_up(notes);
-        }
-        series.fragments += 1;
-        let at = series.partials.iter().rposition(|it| it.identity == fragment.identity);
-        let earlier = at.map(|at| self.release(series, at));
-        let is_stale = |partial: &Partial| !(0..=PATIENCE_MS).contains(&now.millis_since(partial.began));
+        let earlier = self.take(hash, |partial| partial.key == key);
+        let is_distant = |partial: &Partial| count - partial.seen.1 > DISTANCE;
+        let is_stale = |partial: &Partial| {
+            !(0..=PATIENCE_MS).contains(&now.millis_since(partial.began))
+                || is_distant(partial) && now.millis_since(partial.seen.0) > REORDERED_MS
+        };
         earlier.iter().filter(|partial| is_stale(partial)).for_each(|partial| partial.give_up(notes));
-        let mut partial =
-            earlier.filter(|partial| !is_stale(partial)).unwrap_or_else(|| self.begin(fragment, now));
+        let mut partial = earlier
+            .filter(|partial| !is_stale(partial))
+            .unwrap_or_else(|| self.begin(key, hashes, (now, count)));
+        (partial.is_distant, partial.seen) = (partial.is_distant || is_distant(&partial), (now, count));
         let waited = partial.pieces.len();
         partial.add(fragment).inspect_err(|_| notes.add(Note::DropFragment, waited))?;
         notes.add(Note::DropFragment, (partial.pieces.len() == waited).into());
         if partial.is_complete() {
+            let is_distant = partial.is_distant;
             let whole = partial.join();
-            if !whole.as_ref().is_ok_and(|it| fragment::fails_checksum(&it.packet)) {
+            let may_be_mixed = whole.as_ref().is_ok_and(|it| match fragment::integrity(&it.packet) {
+                Integrity::Sound => false,
+                Integrity::Unchecked => is_distant,
+                Integrity::Damaged => true,
+            });
+            if !may_be_mixed {
                 notes.count(Note::DatagramsReassembled);
                 notes.add(Note::FragmentsJoined, waited);
                 return whole.map(Some);
@@ -138,14 +130,15 @@ impl Reassembly {
             // The others may be orphans, and the rest of this one's datagram on its way.
             notes.count(Note::DatagramsGivenUp);
             notes.add(Note::DropFragment, waited);
-            partial = self.begin(fragment, now);
+            partial = self.begin(key, hashes, (now, count));
             partial.add(fragment)?;
         }
-        self.charged += partial.charged;
-        self.waiting += partial.pieces.len();
-        self.by_age.insert(partial.number, series.hash);
-        series.partials.reserve_exact(1);
-        series.partials.push(Partial { seen: series.fragments, ..partial });
+        while self.charged + partial.charged > BYTES
+            && let Some((oldest, hash)) = self.by_age.pop_first()
+        {
+            self.take(hash, |partial| partial.number == oldest).inspect(|partial| partial.give_up(notes));
+        }
+        self.keep(partial);
         Ok(None)
     }
 
@@ -162,32 +155,56 @@ impl Reassembly {
         hasher.finish()
     }
 
-    fn take(&mut self, hash: u64, is_sought: impl Fn(&Series) -> bool) -> Option<Series> {
-        Some(self.series.find_entry(hash, is_sought).ok()?.remove().0)
-    }
-
-    fn put_back(&mut self, mut series: Series) {
-        if !series.partials.is_empty() {
-            series.partials.shrink_to(2 * series.partials.len());
-            self.series.insert_unique(series.hash, series, |series| series.hash);
+    fn begin(&mut self, key: Key, [hash, series_hash]: [u64; 2], seen: (ShardTime, u64)) -> Partial {
+        self.begun += 1;
+        let (number, began) = (self.begun, seen.0);
+        let (is_distant, header, pieces, len, largest_piece, marks, charged) = Default::default();
+        Partial {
+            key,
+            hash,
+            series_hash,
+            number,
+            began,
+            seen,
+            is_distant,
+            header,
+            pieces,
+            len,
+            largest_piece,
+            marks,
+            charged,
         }
     }
 
-    /// An empty datagram for `fragment`.
-    fn begin(&mut self, fragment: &Fragment<'_>, began: ShardTime) -> Partial {
-        self.begun += 1;
-        let (identity, number) = (fragment.identity, self.begun);
-        let (seen, header, pieces, len, largest_piece, marks, charged) = Default::default();
-        Partial { identity, number, began, seen, header, pieces, len, largest_piece, marks, charged }
+    fn keep(&mut self, partial: Partial) {
+        let (key, hash) = (series_of(partial.key), partial.series_hash);
+        let series = self.series.entry(hash, |it| it.key == key, |it| it.hash);
+        series.or_insert(Series { key, hash, waiting: 0, fragments: partial.seen.1 }).into_mut().waiting += 1;
+        self.charged += partial.charged;
+        self.waiting += partial.pieces.len();
+        self.by_age.insert(partial.number, partial.hash);
+        self.partials.insert_unique(partial.hash, partial, |partial| partial.hash);
     }
 
-    fn release(&mut self, series: &mut Series, at: usize) -> Partial {
-        let partial = series.partials.remove(at);
+    fn take(&mut self, hash: u64, is_sought: impl Fn(&Partial) -> bool) -> Option<Partial> {
+        let (partial, _) = self.partials.find_entry(hash, is_sought).ok()?.remove();
+        if let Ok(mut series) =
+            self.series.find_entry(partial.series_hash, |it| it.key == series_of(partial.key))
+        {
+            series.get_mut().waiting -= 1;
+            if series.get().waiting == 0 {
+                series.remove();
+            }
+        }
         self.by_age.remove(&partial.number);
         self.charged -= partial.charged;
         self.waiting -= partial.pieces.len();
-        partial
+        Some(partial)
     }
+}
+
+fn series_of((realm, identity): Key) -> Key {
+    (realm, identity.series())
 }
 
 impl Partial {

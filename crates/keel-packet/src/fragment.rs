@@ -171,23 +171,34 @@ pub fn make_whole(joined: &mut [u8], marks: Marks) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// Whether a packet that was [made whole](make_whole) has a checksum over its payload, and fails it.
-pub fn fails_checksum(packet: &[u8]) -> bool {
+/// Whether the pieces of a datagram belong together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Integrity {
+    /// It passes its checksum, or is of a protocol that has no ports, and that hosts therefore do not share.
+    Sound,
+    /// It is UDP with no checksum.
+    Unchecked,
+    /// It fails its checksum.
+    Damaged,
+}
+
+/// Of a packet that was [made whole](make_whole). One that is malformed is left to its next reader.
+pub fn integrity(packet: &[u8]) -> Integrity {
     let Ok(Network::<SocketAddr> { family, ends, protocol: number, payload, .. }) = Network::parse(packet)
     else {
-        return false;
+        return Integrity::Sound;
     };
-    let Some(protocol) = family.protocol(number) else { return false };
+    let Some(protocol) = family.protocol(number) else { return Integrity::Sound };
     let covered = match protocol {
         Protocol::Tcp | Protocol::Icmp => payload,
         Protocol::Udp => match udp::Header::parse(payload) {
             Ok((udp, data)) if udp.checksum != udp::NO_CHECKSUM => {
                 &payload[..size_of::<udp::Header>() + data.len()]
             }
-            _ => return false,
+            _ => return Integrity::Unchecked,
         },
         Protocol::Gre if payload.first().is_some_and(|flags| flags & GRE_HAS_CHECKSUM != 0) => payload,
-        Protocol::Gre | Protocol::Esp | Protocol::SixInFour => return false,
+        Protocol::Gre | Protocol::Esp | Protocol::SixInFour => return Integrity::Sound,
     };
     let pseudo_header = match (ipv6::Header::peek(packet), ends) {
         (Some((ip, _)), _) => ip.pseudo_header(number, covered.len()),
@@ -196,7 +207,7 @@ pub fn fails_checksum(packet: &[u8]) -> bool {
         }
         _ => Sum::default(),
     };
-    !(pseudo_header + Sum::of_payload(covered)).is_valid()
+    if (pseudo_header + Sum::of_payload(covered)).is_valid() { Integrity::Sound } else { Integrity::Damaged }
 }
 
 /// Gives a `piece`, whose fragment header ends at `end`, its length and its place in the datagram.

@@ -141,7 +141,7 @@ fn delivered(rig: &mut Rig, pieces: &[Vec<u8>]) -> Vec<(u8, u8)> {
 }
 
 #[test]
-fn an_orphan_is_given_up_once_its_sender_has_sent_its_address_64_more_fragments() {
+fn an_orphan_with_no_checksum_is_given_up_once_its_sender_has_sent_its_address_64_more_fragments() {
     for (others, is_same_sender, is_kept) in [(63, true, true), (64, true, false), (500, false, true)] {
         let mut rig = Rig::new("");
         let [mut one, mut other] =
@@ -155,6 +155,23 @@ fn an_orphan_is_given_up_once_its_sender_has_sent_its_address_64_more_fragments(
             false => (vec![piece(&other, 0, 0, 1400), piece(&other, 0, 1400, 2008)], (2, 2)),
         };
         assert_eq!(delivered(&mut rig, &rest), [due], "after {others} others");
+    }
+}
+
+/// The words of the two payloads have the same sum, so the checksum would let them mix.
+#[test]
+fn a_checksum_lets_a_fragment_be_that_distant_for_a_tenth_of_a_second() {
+    for (seconds, is_kept) in [(0.09, true), (0.11, false)] {
+        let mut rig = Rig::new("");
+        let [one, other] = [(1, [0, 2, 0, 1]), (2, [0, 1, 0, 2])]
+            .map(|(n, words)| udp_with(SERVER, rig.open(subscriber(n, 1)).unwrap(), &words.repeat(500)));
+        (0..1000).for_each(|n| _ = rig.outcome(Outside, &piece(&one, n, 1400, 2008)));
+        rig.wait(seconds);
+        let (rest, due) = match is_kept {
+            true => (Vec::from_iter((0..1000).map(|n| piece(&one, n, 0, 1400))), vec![(1, 1); 1000]),
+            false => (vec![piece(&other, 0, 0, 1400), piece(&other, 0, 1400, 2008)], vec![(2, 2)]),
+        };
+        assert_eq!(delivered(&mut rig, &rest), due);
     }
 }
 
