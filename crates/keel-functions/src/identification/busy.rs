@@ -9,7 +9,7 @@ use std::net::Ipv4Addr;
 use hashbrown::HashTable;
 use keel_state::{Record, ShardTime, Side, Timeout};
 
-use super::{Reserved, Scope, hash_of, is_trusted, record_for};
+use super::{RUN, Reserved, SAFE_RUN_MS, Scope, hash_of, is_trusted, record_for};
 use crate::flow::{Typed, contents, index_for};
 use crate::{Layout, State, mapping};
 
@@ -34,6 +34,8 @@ struct Counter {
     /// Where its latest run ends.
     end: u16,
     left: Cell<u8>,
+    /// When it last passed a multiple of [`RUN`], or was first read.
+    passed_at: ShardTime,
     written_at: ShardTime,
     deadline: ShardTime,
 }
@@ -58,6 +60,7 @@ impl Busy {
                     place,
                     end,
                     left: Cell::new(0),
+                    passed_at: now,
                     written_at: now,
                     deadline: record.deadline,
                 });
@@ -78,9 +81,24 @@ impl Busy {
         )
     }
 
+    /// Frees a place, if none is free and one's destination is no longer busy. Of those it takes the one that is least `ahead` of its shared
+    /// counter, and returns its scope and that distance.
+    pub fn make_room(
+        &mut self,
+        now: ShardTime,
+        source: Ipv4Addr,
+        ahead: impl Fn(Scope, u16) -> u16,
+    ) -> Option<(Scope, u16)> {
+        self.0.retain(|it| it.deadline.millis_since(now) >= 0);
+        let is_quiet = |it: &&Counter| !(0..SAFE_RUN_MS).contains(&now.millis_since(it.passed_at));
+        let quiet = self.0.iter().filter(|it| self.0.len() == PLACES.into() && is_quiet(it));
+        let (ahead, key) = quiet.map(|it| (ahead(scope_of(source, it.key), it.end), it.key)).min()?;
+        self.0.retain(|it| it.key != key);
+        Some((scope_of(source, key), ahead))
+    }
+
     /// Gives a scope that has none a counter which goes on after `end`, if a place is free. [`Self::next`] must then store it.
     pub fn add(&mut self, now: ShardTime, scope: Scope, end: u16) {
-        self.0.retain(|it| it.deadline.millis_since(now) >= 0);
         let taken = self.0.iter().fold(0_u128, |taken, it| taken | 1 << (it.place - 1));
         let place = taken.trailing_ones() as u16 + 1;
         if place <= PLACES {
@@ -89,6 +107,7 @@ impl Busy {
                 place,
                 end,
                 left: Cell::new(0),
+                passed_at: now,
                 written_at: now,
                 deadline: now,
             });
@@ -106,6 +125,9 @@ impl Busy {
         let key = key_of(scope);
         let counter = self.0.find_mut(hash_of(key), |it| it.key == key)?;
         if counter.left.get() == 0 {
+            if counter.end % u16::from(RUN) + u16::from(run) >= RUN.into() {
+                counter.passed_at = state.now();
+            }
             counter.end = counter.end.wrapping_add(run.into());
             counter.left.set(run);
         }
@@ -121,6 +143,10 @@ impl Busy {
     fn insert(&mut self, counter: Counter) {
         self.0.insert_unique(hash_of(counter.key), counter, |it| hash_of(it.key));
     }
+}
+
+fn scope_of(source: Ipv4Addr, key: u64) -> Scope {
+    Scope { source, destination: Ipv4Addr::from_bits(key as u32), protocol: (key >> u32::BITS) as u8 }
 }
 
 #[inline(always)]

@@ -8,7 +8,8 @@
 //! until its counter has wrapped, whichever node owns the shard.
 //!
 //! A counter must not wrap while a receiver may still hold a piece. So while one runs faster than that allows, the destination
-//! that ends each run leaves it, and goes on with [a counter of its own](busy). That is most often the busiest.
+//! that ends each run leaves it, and goes on with [a counter of its own](busy). That is most often the busiest. If all places are
+//! taken, a destination that has become quiet goes back to its shared counter, which skips the numbers that it has had meanwhile.
 //!
 //! The fast path cannot write to that record. So a worker advances a counter by a whole *run*, and then gives those numbers out by
 //! itself. Their packets wait in the gate behind that change, and the next owner goes on after the run.
@@ -21,7 +22,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use keel_state::{ShardId, ShardTime, Side, Timeout};
+use keel_state::{ShardId, ShardTime, Side, Slot, Timeout};
 use siphasher::sip::SipHasher13;
 
 use self::busy::Busy;
@@ -98,6 +99,29 @@ impl Runs {
     fn passes(&self, counter: usize, run: u8) -> bool {
         let (end, whole) = (self.written.ends[counter], u16::from(RUN));
         self.left[counter].get() == 0 && end % whole + u16::from(run) >= whole
+    }
+
+    /// By how much its shared counter must skip, for a scope that has had the numbers up to `end`. What is left of a run is skipped too.
+    fn lead_of(&self, scope: Scope, end: u16) -> u16 {
+        let Reserved { last, left } = self.next_at(self.place_of(scope));
+        let lead = end.wrapping_sub(last) as i16;
+        if i32::from(lead) + i32::from(left.get()) > 0 { lead.max(1) as u16 } else { 0 }
+    }
+
+    /// Goes by the address's record, if another owner has written that. Returns its slot.
+    fn read<L: Layout>(&mut self, state: &mut State<'_, L>) -> Option<Slot> {
+        let (slot, record) = mapping::find(state, Side::Inside, &record_for(self.address, 0))?;
+        let kept = Typed::<Counters, L>::of(record).contents();
+        if kept != self.written {
+            (self.written, self.left) = (kept, Default::default());
+        }
+        Some(slot)
+    }
+
+    /// The record is then kept for `lifetime` from now.
+    fn write<L: Layout>(&mut self, state: &mut State<'_, L>, slot: Option<Slot>, lifetime: Timeout) {
+        (self.written_at, self.written.deadline) = (state.now(), state.now().after(lifetime));
+        state.put_even_if_full(slot, &*Typed::new(record_for(self.address, 0), self.written));
     }
 
     /// The counter and the offset.
@@ -193,13 +217,23 @@ impl Identifications {
         let (counter, offset) = runs.place_of(scope);
         let is_too_fast = runs.passes(counter, run)
             && runs.passed_at[counter].is_some_and(|it| (0..SAFE_RUN_MS).contains(&now.millis_since(it)));
-        let busy = runs.busy.get_or_insert_with(|| Busy::of(state, address));
+        let mut busy = runs.busy.take().unwrap_or_else(|| Busy::of(state, address));
         if room == Room::Ample && is_too_fast && busy.reserved(now, scope).is_none() {
+            if let Some((quiet, ahead @ 1..)) = busy.make_room(now, address, |it, end| runs.lead_of(it, end))
+            {
+                let (its, _) = runs.place_of(quiet);
+                let slot = runs.read(state);
+                runs.written.ends[its] = runs.written.ends[its].wrapping_add(ahead);
+                runs.left[its].set(0);
+                runs.write(state, slot, lifetime);
+            }
             busy.add(now, scope, runs.written.ends[counter].wrapping_add(offset));
             // The next to leave must end a run of its own.
             runs.passed_at[counter] = None;
         }
-        busy.next(state, scope, run, lifetime)
+        runs.busy
+            .insert(busy)
+            .next(state, scope, run, lifetime)
             .unwrap_or_else(|| Self::next_shared(runs, state, scope, run, lifetime))
     }
 
@@ -210,12 +244,7 @@ impl Identifications {
         run: u8,
         lifetime: Timeout,
     ) -> u16 {
-        let (record, now) = (record_for(scope.source, 0), state.now());
-        let found = mapping::find(state, Side::Inside, &record);
-        let kept = found.map(|(_, it)| Typed::<Counters, L>::of(it).contents());
-        if let Some(anothers) = kept.filter(|&it| it != runs.written) {
-            (runs.written, runs.left) = (anothers, Default::default());
-        }
+        let (slot, now) = (runs.read(state), state.now());
         let place @ (counter, _) = runs.place_of(scope);
         if runs.passes(counter, run) {
             runs.passed_at[counter] = Some(now);
@@ -224,10 +253,7 @@ impl Identifications {
             runs.written.ends[counter] = runs.written.ends[counter].wrapping_add(run.into());
             runs.left[counter].set(run);
         }
-        (runs.written_at, runs.written.deadline) = (now, now.after(lifetime));
-        let record = *Typed::new(record, runs.written);
-        let found = found.map(|(slot, _)| slot);
-        state.put_even_if_full(found, &record);
+        runs.write(state, slot, lifetime);
         runs.next_at(place).take()
     }
 }

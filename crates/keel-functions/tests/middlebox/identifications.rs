@@ -134,6 +134,23 @@ fn no_identification_repeats_for_quiet_servers_beside_one_that_is_sent_more_than
     }
 }
 
+/// Those that had the bursts are among the quiet ones afterwards.
+#[test]
+fn nor_after_bursts_to_more_servers_than_can_have_counters_of_their_own() {
+    let (mut rig, mut seen) = (Rig::new(""), HashSet::new());
+    let sent = Vec::from_iter((0..=200).map(|n| datagram(Way::Nat44, server(n))));
+    let bursts = (1..=150).flat_map(|to| [to; 600]);
+    for (n, to) in
+        bursts.chain((0..300_000).map(|n| if n % 20 == 0 { 1 + n / 20 % 200 } else { 0 })).enumerate()
+    {
+        let left = rig.send(Inside, &sent[to]).unwrap();
+        assert!(to == 0 || seen.insert((to, identification_of(&left))), "packet {n} repeats one");
+        if n % 250 == 0 {
+            rig.wait(0.01);
+        }
+    }
+}
+
 /// The limit: there are no more numbers. The packets pass, and each number waits as long as it can.
 #[test]
 fn identifications_for_one_server_go_round_after_65_536() {
