@@ -43,7 +43,8 @@ impl<L: Layout> BurstFunction for Middlebox<L> {
             return self.headers_len_enveloped(packet);
         }
         let Path::Ordinary(kind) = self.classify_received(side, packet)?.parsed.path else { return None };
-        (!self.nat64_may_need_payload(side, packet)).then(|| kind.headers_len::<L::End>(packet))
+        (!self.nat64_may_need_payload(side, packet))
+            .then(|| kind.headers_len::<L::End>(packet) + self.payload_to_quote(side, kind, packet))
     }
 
     #[inline(always)]

@@ -4,7 +4,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use keel_packet::nat64::{self, GROWTH, GROWTH_OF_FRAGMENT, Prefix, Session};
-use keel_packet::{Endpoint, Headers, Protocol, fragment, ipv6};
+use keel_packet::{Endpoint, Headers, Ordinary, Protocol, fragment, ipv6};
 use keel_state::{Exit, Side, Slot, Splice};
 
 use super::Middlebox;
@@ -89,6 +89,20 @@ impl<L: Layout> Middlebox<L> {
             && self.plan.joins_families()
             && !L::End::reads_as_ipv6(packet)
             && (fragment::is_allowed(packet) || nat64::lacks_checksum(packet))
+    }
+
+    /// How much of its payload goes to the owner with the headers of a parked packet, in case it turns out too big for NAT64 or DS-Lite. QUIC
+    /// believes that error only if it quotes the connection's IDs (RFC 9000, section 14.2.1), which lie in the first 47 bytes.
+    #[inline(always)]
+    pub(super) fn payload_to_quote(&self, side: Side, kind: Ordinary, packet: &[u8]) -> usize {
+        const QUOTED: usize = 64;
+        let may_be_too_big = L::HAS_IPV6
+            && side == Side::Outside
+            && self.plan.joins_families()
+            && packet.len() > self.plan.least_mtu_of_ipv4()
+            && kind == Ordinary::Datagram
+            && !L::End::reads_as_ipv6(packet);
+        if may_be_too_big { QUOTED } else { 0 }
     }
 
     /// Whether a new header is all that an IPv4 packet of `len` bytes needs to leave as IPv6. It may be parked.

@@ -69,6 +69,13 @@ impl Plan {
         }
     }
 
+    /// The longest IPv4 packet that is sure to reach a subscriber of NAT64 or DS-Lite whole.
+    #[inline(always)]
+    pub(crate) fn least_mtu_of_ipv4(&self) -> usize {
+        let translated = self.path.mtu - keel_packet::nat64::GROWTH;
+        self.ds_lite.as_ref().map_or(translated, |it| it.path.mtu.min(translated))
+    }
+
     /// What puts a packet for a realm in its envelope. It is of no use unless there is a [path](Self::path_to).
     #[inline(always)]
     pub(crate) fn envelope_for(&self, realm: Realm, packet: &[u8]) -> Splice {

@@ -11,6 +11,7 @@ use proptest::prelude::*;
 
 use crate::fragments::pieces;
 use crate::rig::{Rig, settings};
+use crate::ways::{self, Way, with_all_ways};
 use crate::wire::{CLIENT, SERVER, Tcp, edit_ip, ends, subscriber, udp, udp_with};
 
 /// Two clusters that are given the same packets.
@@ -121,5 +122,23 @@ proptest! {
             prop_assert!(twins.0[0].pair.owner().function().headers_len(side, &packet).is_some());
             twins.send(side, &packet);
         }
+    }
+}
+
+#[test]
+fn an_error_about_a_parked_datagram_that_is_too_big_for_ipv6_quotes_its_start() {
+    let payload = Vec::from_iter((0..1472).map(|at| at as u8));
+    for way in [Way::Nat64, Way::DsLite] {
+        let mut rig =
+            Rig::<keel_functions::Wide>::in_layout(1, &with_all_ways("path.icmp_source = '203.0.113.10'"));
+        rig.pair.parks = true;
+        let first = way.wrap(&ways::udp(way.client(), way.name_for(way.server()), &[0; 100]));
+        let external = ways::source_of(&rig.send(Inside, &first).unwrap());
+        let long = edit_ip(&ways::udp(way.server(), external, &payload), |ip| ip.dont_fragment = true);
+        let (left, _) = rig.outcome(Outside, &long);
+        assert!(
+            matches!(&left[..], [(Outside, error)] if error[56..].starts_with(&payload[..47])),
+            "{way:?}: {left:?}"
+        );
     }
 }
