@@ -1,16 +1,10 @@
 # Outages that takeovers follow fill the table
 
-**Open.** [0470](../0470-room-for-the-time-that-faults-give-back.md) has the figures.
+**Mended** from format 17. [0470](../0470-room-for-the-time-that-faults-give-back.md) has the figures, and found it.
 
-An owner pays an outage by a walk through its table. One that takes over before the notes say that the walk is over pays again, since a record does not show whether it has been paid.
-So each such outage gives an idle flow twice the time lost. If that is as long as from one outage to the next, no idle flow ends, though the shard serves for most of the time, and new flows are refused. No flow is lost.
-
-| Weighed | Why not |
-|---|---|
-| The new owner does not pay | The flows that the walk had not reached would expire early |
-| A bit in the record for the parity of the debt | Up to 16 debts are walked at once. Both copies would have to agree on their numbers through a takeover, and through the upgrade |
-| The walk's position in the notes | It is right, and bounds the error by one note's age. But the notes have 255 bytes, already too few for large cuts, and would need a position for each debt |
-
-Neither of the last two was built: an error in either loses flows, where this one only refuses them.
-
-**Test.** `open_bug_outages_that_takeovers_follow_fill_no_table`.
+- **How it showed.** If a takeover followed each of many outages, no idle flow ended, and new flows were refused.
+- **Cause.** An owner pays an outage by a walk through its table. One that took over before the notes said that the walk was over paid again, and dated the outage until then.
+- **Fix.** The notes are in the log, with each debt's own end and the walk's place, and are written after each step ([0520](../0520-faults-by-their-own-records.md)).
+- **Weighed before.** A new owner that does not pay would end flows early. A bit in the record for the debt's parity fails with 16 debts at once. The walk's place did not fit the 255 bytes that the notes had beside the log.
+- **Tests.** `outages_that_takeovers_follow_fill_no_table`, which was expected to fail, and `outages::a_new_owner_goes_on_with_the_walk_and_pays_no_flow_twice`.
+- **Cost.** One small batch for each 128 records of a walk.

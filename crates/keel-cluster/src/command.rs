@@ -1,5 +1,8 @@
 //! What the control thread tells a node's workers.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use keel_state::{BurstFunction, Cut, Engine, Entry, Epoch, Member, NodeId, ShardId, Time};
 
 use crate::{Overdue, Registration, Suspect};
@@ -25,8 +28,16 @@ pub enum Command {
     Exits(Vec<Member>),
     /// See [`Engine::set_routed`].
     Routed(bool),
+    /// See [`Engine::set_unfed`].
+    Unfed(Vec<ShardId>),
     /// See [`Engine::set_cuts`].
     Cuts(Vec<Cut>),
+    /// See [`Engine::note_partition`].
+    Partition(Range<Time>),
+    /// See [`Engine::note_trouble`].
+    Trouble,
+    /// See [`Engine::set_detection_time`].
+    DetectionTime(Duration),
     /// See [`Engine::park_for`].
     ParkFor(Vec<NodeId>),
     /// See [`Engine::use_format`].
@@ -49,7 +60,11 @@ impl Command {
             Self::Unreachable(nodes) => engine.set_unreachable(nodes),
             Self::Exits(exits) => engine.set_exits(exits),
             Self::Routed(is_routed) => engine.set_routed(is_routed),
+            Self::Unfed(shards) => engine.set_unfed(shards),
             Self::Cuts(cuts) => engine.set_cuts(now, &cuts),
+            Self::Partition(span) => engine.note_partition(now, span),
+            Self::Trouble => engine.note_trouble(now),
+            Self::DetectionTime(time) => engine.set_detection_time(time),
             Self::ParkFor(owners) => engine.park_for(owners),
             Self::UseFormat(format) => engine.use_format(format),
             Self::Meet(_) | Self::Ping(_) | Self::Overdue(_) => {}

@@ -332,6 +332,10 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.is_hit_by(record, cut)
     }
 
+    fn unanswered_by(&self, record: &Flow<L>) -> Option<Side> {
+        self.middlebox.unanswered_by(record)
+    }
+
     fn may_sleep(&self, record: &Flow<L>) -> bool {
         self.middlebox.may_sleep(record)
     }

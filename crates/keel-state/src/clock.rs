@@ -31,8 +31,8 @@ pub(crate) struct ShardClock {
 struct Doubt {
     /// For how long this copy did not run.
     paused: Duration,
-    /// Whether the last batch was taken to have waited. If it had not, the clock is ahead of the owner's.
-    may_be_ahead: bool,
+    /// For how long the last batch was taken to have waited. If it had not, the clock is so far ahead of the owner's.
+    ahead: Duration,
     /// By how much batches have set the clock back.
     lost: Duration,
     /// The first batch that was taken after those. Whatever answers its acknowledgement was sent after them too.
@@ -87,8 +87,8 @@ impl ShardClock {
         let (now, least) = (self.ran_at, age + self.ran_at.since(came_at));
         let reckoned = self.age(now);
         let waited = reckoned.saturating_sub(least).min(self.doubt.paused);
-        self.doubt.may_be_ahead = waited >= NOTABLE;
-        (self.age, self.at) = (if self.doubt.may_be_ahead { least + waited } else { least }, now);
+        self.doubt.ahead = if waited >= NOTABLE { waited } else { Duration::ZERO };
+        (self.age, self.at) = (least + self.doubt.ahead, now);
         self.skips.note_setting(self.age);
         if is_answered {
             self.skips.confirm();
@@ -96,6 +96,14 @@ impl ShardClock {
         self.doubt.lost = (self.doubt.lost + reckoned).saturating_sub(self.age);
         if self.doubt.ends_with.is_none() || reckoned >= self.age + NOTABLE {
             self.doubt.ends_with = Some(batch);
+        }
+    }
+
+    /// For a new owner: takes back an allowance that is shorter than an outage. Flows then end up to so much late, and none early.
+    pub fn give_up_short_allowance(&mut self) {
+        if self.doubt.ahead < SHORTEST_OUTAGE {
+            let ahead = std::mem::take(&mut self.doubt.ahead);
+            (self.age, self.doubt.lost) = (self.age.saturating_sub(ahead), self.doubt.lost + ahead);
         }
     }
 
@@ -107,7 +115,8 @@ impl ShardClock {
     /// For a new owner: how much to add to the time for which its shard has not served. A clock that may be ahead makes that an
     /// outage, so that no flow can expire early.
     pub fn take_doubt(&mut self) -> Duration {
-        let Doubt { lost, may_be_ahead, .. } = std::mem::take(&mut self.doubt);
+        let Doubt { lost, ahead, .. } = std::mem::take(&mut self.doubt);
+        let may_be_ahead = !ahead.is_zero();
         lost + SHORTEST_OUTAGE * may_be_ahead.into()
     }
 }

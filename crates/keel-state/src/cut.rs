@@ -14,7 +14,8 @@ pub enum Cut {
     Routes(Side, Prefixes),
     /// These shards, in order, have a holder that is out of reach. No packet comes from them by [`Exit::Loop`](crate::Exit::Loop).
     Shards(Arc<[ShardId]>),
-    /// Nodes that have no way to this one are in the routes, and drop whichever of its packets they are sent.
+    /// Nodes that have no way to this one are in the routes, and drop whichever of its packets they are sent. Its beginning has been
+    /// [told of](crate::Engine::note_partition).
     Partition,
     /// Lost peers may be doing so, or may be dead. That lets records [sleep](crate::Vitality::Asleep), and gives them no time.
     Suspected,

@@ -99,7 +99,7 @@ impl Follower {
         *self = Self { is_let_go: true, ..Self::new(self.member, self.kind) };
     }
 
-    /// Has the notes sent again, for a copy that may be about to lead. Nothing acknowledges them, and it would take all the time
+    /// Has the notes of format 16 sent again, for a copy that may be about to lead. Nothing acknowledges them, and it would take all the time
     /// since the last ones that it got for an outage.
     pub fn tell_again(&mut self) {
         self.told_up_to = ShardTime(0);
@@ -204,7 +204,7 @@ impl Follower {
             log.send(self.sent, extra, self.member, term, context);
         }
         // After the batches, which packets wait for and round trips are measured by.
-        if log.notes.served_at != self.told_up_to {
+        if log.notes.served_at != self.told_up_to && !log.notes.is_logged {
             self.told_up_to = log.notes.served_at;
             self.send_notes(log, term, context.output);
         }

@@ -78,6 +78,8 @@ struct Neighbour {
     exit: Exit,
     hop: NextHop,
     session: Session,
+    /// How long either end took to notice a failure when that was last up.
+    detection_time: Duration,
     ask_at: Time,
     /// ARP requests since its last reply.
     unanswered: u8,
@@ -155,6 +157,7 @@ impl Neighbours {
                 exit: Exit::to(wire, side, router),
                 hop: NextHop { discriminator, ..NextHop::default() },
                 session: Session::new(discriminator, timers.min_interval, timers.multiplier),
+                detection_time: Duration::ZERO,
                 ask_at: Time::default(),
                 unanswered: UNANSWERED_LIMIT,
                 claimants: Claimants::default(),
@@ -395,6 +398,7 @@ impl Neighbours {
             is_doubtful: lost != self.routes_without(Neighbour::surely_sends),
             lost,
             senders: senders.map(|it| it.tag).collect(),
+            sessions: of_use().filter(|it| it.hop.up).count(),
         }
     }
 
@@ -509,6 +513,11 @@ impl Neighbours {
         sessions.filter(|session| session.is_up()).filter_map(|session| session.detection_time()).max()
     }
 
+    /// The longer of those two, counting sessions that are down by what they last had.
+    pub fn longest_detection_time(&self) -> Duration {
+        self.neighbours.iter().map(|it| it.detection_time).max().unwrap_or_default()
+    }
+
     /// Sends what is due, and returns the next hops if they have changed.
     pub fn run(&mut self, now: Time, permit: Permit) -> Option<Vec<NextHop>> {
         self.sockets.queues.tick(now);
@@ -558,6 +567,11 @@ impl Neighbours {
                 neighbour.send(&mut *self.sockets.queues, mac, neighbour.ends.ether_type(), 0, &packet);
             }
             let up = neighbour.session.is_up();
+            if up {
+                let [own, remote] =
+                    [neighbour.session.detection_time(), neighbour.session.remote_detection_time()];
+                neighbour.detection_time = own.max(remote).unwrap_or_default();
+            }
             if std::mem::replace(&mut neighbour.hop.up, up) != up {
                 info!(router = %neighbour.ends.router(), "BFD is {}", if up { "up" } else { "down" });
                 (self.changed, neighbour.ask_at) = (true, now);

@@ -93,6 +93,7 @@ impl Control {
         }
         let lost = self.out_of_reach();
         self.review_cuts(now, &lost);
+        self.review_trouble(now);
         self.review_reach(now, lost);
     }
 

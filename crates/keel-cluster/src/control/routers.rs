@@ -23,6 +23,8 @@ pub struct Forwarding {
     pub is_doubtful: bool,
     /// Those without BFD that have just sent this node packets, each by a hash of where it leads.
     pub senders: Vec<u32>,
+    /// How many BFD sessions are up.
+    pub sessions: usize,
 }
 
 impl Control {
@@ -31,6 +33,9 @@ impl Control {
         let (old, sides) = (&self.forwarding, |it: &Forwarding| (it.on_each_side, it.on_the_inside));
         if (sides(old), &old.lost, old.is_doubtful) != (sides(&new), &new.lost, new.is_doubtful) {
             self.plan_at = Time::default();
+        }
+        if new.sessions < old.sessions {
+            self.note_lost_session();
         }
         self.forwarding = new;
     }

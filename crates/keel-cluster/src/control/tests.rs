@@ -124,11 +124,16 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         rival: weigh((2048..4096).map(ShardId)),
         has_recovered: true,
         is_stopping: true,
-        excused: all(),
+        // The newest format has none, and the fields that take its place are longer.
+        excused: NodeSet::default(),
+        lost_sessions: u8::MAX,
         fitness: crate::heartbeat::Fitness::Fit { pace: u16::MAX },
         senders: vec![u32::MAX; SENDERS_IN_HEARTBEAT],
     };
+    let span = crate::heartbeat::Span { began_ms: u32::MAX, ended_ms: u32::MAX };
+    let hearsay = crate::heartbeat::Testimony { node: run.node, relays: u8::MAX, span };
     let mut heartbeat = Heartbeat {
+        testimony: Some(span),
         formats: keel_state::Formats::RUNTIME,
         stamp: years,
         echo: Some(years),
@@ -157,6 +162,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         heartbeat.entries = page;
         let ports = heartbeat.view.beacon_ports.clone();
         heartbeat.introduction = (entries == 0).then_some(Introduction { member: run, ports });
+        heartbeat.hearsay = (entries == 0).then_some(hearsay);
         // The later workers' numbers take more room.
         for _ in 0..MAX_WORKERS {
             heartbeat.sent = paths.sender_reports(NodeId(1), entries > 0);

@@ -6,7 +6,7 @@ use keel_state::{Entry, Epoch, Formats, NodeId, ShardId, Since};
 use serde::{Deserialize, Serialize};
 
 pub use self::parts::{BeaconPort, RouterLoss, Traffic, Unfit};
-pub(crate) use self::parts::{Fitness, Introduction, Weight};
+pub(crate) use self::parts::{Fitness, Introduction, Span, Testimony, Weight};
 use crate::balance::NodeLoad;
 use crate::paths::{Grade, SenderReport};
 use crate::{Proposal, Timers};
@@ -50,6 +50,12 @@ pub(crate) struct Heartbeat {
     pub load: Option<NodeLoad>,
     /// For how many more seconds a port may rest by a longer rest that the sender's policy had. A node that has just started cannot know.
     pub earlier_rest_s: u32,
+    /// When the sender was last in the routes for a second or more, and could not reach the receiver.
+    #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
+    pub testimony: Option<Span>,
+    /// The same of a node that the receiver does not hear.
+    #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
+    pub hearsay: Option<Testimony>,
 }
 
 /// The part that is the same for every receiver.
@@ -99,16 +105,24 @@ pub(crate) struct View {
     pub has_recovered: bool,
     /// Some of its [routers that send packets without BFD](crate::Forwarding::senders).
     pub senders: Vec<u32>,
-    /// The lost nodes that have just come back, and had not been in the routes meanwhile. It is for those who reach them only by a relay.
+    /// The lost nodes that have just come back, and had not been in the routes meanwhile. Only format 16 needs that.
     pub excused: NodeSet,
     /// How well it does its share.
     pub fitness: Fitness,
     /// It has been told to stop.
     #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
     pub is_stopping: bool,
+    /// Changes whenever it loses a router that was sending it packets.
+    #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
+    pub lost_sessions: u8,
 }
 
 impl View {
+    /// Whether the routers may be sending the sender packets.
+    pub fn draws_packets(&self) -> bool {
+        self.ready && (!self.unrouted || !self.senders.is_empty())
+    }
+
     /// How many relays the sender needs for a packet to `node`, if it has a way. One that is in contact counts as needing none.
     pub fn relays_to(&self, node: NodeId) -> Option<usize> {
         std::iter::once(&self.hears).chain(&self.beyond).position(|nodes| nodes.contains(node))

@@ -2,8 +2,9 @@
 
 use std::cmp::Reverse;
 use std::net::Ipv4Addr;
+use std::ops::Range;
 
-use keel_state::{Member, ShardId};
+use keel_state::{Member, NodeId, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 /// Where a node takes beacons from one of its routers.
@@ -99,4 +100,32 @@ impl Unfit {
             "{name} {fault}, so it has given up its shards and its routes until that has stopped; check {remedy}"
         )
     }
+}
+
+/// A time that is over, in milliseconds before its heartbeat was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub began_ms: u32,
+    pub ended_ms: u32,
+}
+
+impl Span {
+    pub fn of(now: Time, span: &Range<Time>) -> Self {
+        let ago = |at| now.since(at).as_millis().try_into().unwrap_or(u32::MAX);
+        Self { began_ms: ago(span.start), ended_ms: ago(span.end) }
+    }
+
+    pub fn before(self, now: Time) -> Range<Time> {
+        let at = |ms| Time::from_nanos(now.as_nanos().saturating_sub(u64::from(ms) * 1_000_000));
+        at(self.began_ms)..at(self.ended_ms)
+    }
+}
+
+/// When a node was in the routes and could not reach a peer, by its own record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    pub node: NodeId,
+    /// How many nodes have passed it on.
+    pub relays: u8,
+    pub span: Span,
 }

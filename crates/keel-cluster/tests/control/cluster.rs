@@ -1,6 +1,7 @@
 //! Real `Control`s, for which heartbeats, etcd and copies take no time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use keel_cluster::testing::prove_paths;
@@ -60,6 +61,11 @@ pub struct Cluster {
     pub for_workers: Vec<(usize, Action)>,
     /// Each list of cuts that a node has given its workers, in order.
     pub cuts: Vec<(usize, Vec<Cut>)>,
+    /// Each partition that a node has told its workers of, and each time that it has told them of trouble.
+    pub partitions: Vec<(usize, Range<Time>)>,
+    pub troubles: Vec<usize>,
+    /// The shards that each node has last said are not among those whose packets come.
+    pub unfed: BTreeMap<usize, Vec<ShardId>>,
     /// The nodes that have last told their workers that packets have no way in or out.
     pub unrouted: BTreeSet<usize>,
     /// The evictions that etcd has noted.
@@ -126,6 +132,9 @@ impl Cluster {
             dead: Vec::new(),
             for_workers: Vec::new(),
             cuts: Vec::new(),
+            partitions: Vec::new(),
+            troubles: Vec::new(),
+            unfed: BTreeMap::new(),
             unrouted: BTreeSet::new(),
             failovers: BTreeSet::new(),
         };
@@ -244,6 +253,9 @@ impl Cluster {
             }
             Action::Worker(Command::Adopt(shard, entry)) => self.report(node, shard, &entry),
             Action::Worker(Command::Cuts(cuts)) => self.cuts.push((node, cuts)),
+            Action::Worker(Command::Partition(span)) => self.partitions.push((node, span)),
+            Action::Worker(Command::Unfed(shards)) => _ = self.unfed.insert(node, shards),
+            Action::Worker(Command::Trouble) => self.troubles.push(node),
             Action::Worker(Command::Routed(true)) => _ = self.unrouted.remove(&node),
             Action::Worker(Command::Routed(false)) => _ = self.unrouted.insert(node),
             Action::Place(layout) if !self.placement_is_slow => {

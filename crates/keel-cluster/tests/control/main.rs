@@ -6,6 +6,7 @@ mod cluster;
 mod engines;
 mod exposure;
 mod failover_count;
+mod fault_records;
 mod forwarding;
 mod load;
 mod lost_zone;

@@ -804,7 +804,9 @@ fn suspecting(cluster: &Cluster) -> Vec<usize> {
 }
 
 fn have_known_of_partition(cluster: &Cluster) -> Vec<usize> {
-    let has = |node| cluster.cuts.iter().any(|(it, cuts)| *it == node && cuts.contains(&Cut::Partition));
+    let is_in_force =
+        |node| cluster.cuts.iter().any(|(it, cuts)| *it == node && cuts.contains(&Cut::Partition));
+    let has = |node| is_in_force(node) || cluster.partitions.iter().any(|(it, _)| *it == node);
     (0..cluster.nodes.len()).filter(|&node| has(node)).collect()
 }
 

@@ -93,6 +93,11 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
         self.crosses(record, cut)
     }
 
+    fn unanswered_by(&self, record: &Flow<L>) -> Option<Side> {
+        let is_alone = record.is_flow() && !record.has_former();
+        (is_alone && !record.is_answered()).then(|| record.opener().opposite())
+    }
+
     fn may_sleep(&self, record: &Flow<L>) -> bool {
         self.lets_sleep(record)
     }

@@ -278,10 +278,8 @@ fn no_number_of_outages_fills_a_table_that_has_room_for_one_more_timeout() {
     }
 }
 
-/// The new owner cannot tell which records have had the outage's time, and gives it to all again.
 #[test]
-#[should_panic = "the table has filled"]
-fn open_bug_outages_that_takeovers_follow_fill_no_table() {
+fn outages_that_takeovers_follow_fill_no_table() {
     let fault = |rig: &mut Rig| {
         go_without_routers(rig, 1.2);
         rig.take_over();

@@ -222,8 +222,7 @@ fn a_new_connection_opens_on_the_ports_of_a_dormant_one() {
 #[test]
 fn the_far_end_takes_it_up_too_once_the_partition_is_known() {
     let mut tcp = dormant_connection();
-    tcp.rig.pair.set_cuts(&[Cut::Partition]);
-    tcp.rig.pair.set_cuts(&[]);
+    tcp.rig.pair.end_partition(std::time::Duration::from_hours(24));
     tcp.rig.wait(7000.0);
     assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)), PASS);
 }
@@ -357,8 +356,28 @@ fn an_open_port_is_not_kept_on_suspicion() {
     assert!(rig.inbound(&udp(SocketAddrV4::new(*SERVER.ip(), 9999), external)).is_err());
 }
 
+/// The second is answered, and sends into the fault too. Nothing of the later ones has ever left.
 #[test]
-fn a_later_fault_wakes_no_dormant_flow_unless_it_is_a_partition() {
+fn a_flow_that_was_only_tried_while_its_router_was_lost_gets_no_time_back() {
+    let mut rig = Rig::new("");
+    let [quiet, busy] = [1, 2].map(|it| rig.outbound(&udp(port(it), SERVER)).unwrap());
+    rig.inbound(&udp(SERVER, busy)).unwrap();
+    rig.pair.set_cuts(&[Cut::of_side(Side::Outside)]);
+    let tried = [2, 3, 4, 5, 6].map(|it| {
+        rig.wait(200.0);
+        rig.outbound(&udp(port(it), SERVER)).unwrap()
+    });
+    rig.wait(200.0);
+    rig.pair.set_cuts(&[]);
+    rig.wait(10.0);
+    assert_eq!(rig.live_flows(), 3);
+    let is_let_in = [quiet, busy, tried[1], tried[4]].map(|it| rig.inbound(&udp(SERVER, it)).is_ok());
+    assert_eq!(is_let_in, [true, true, false, true]);
+    assert_eq!(rig.outbound(&udp(port(3), SERVER)), Ok(tried[1]));
+}
+
+#[test]
+fn a_later_fault_wakes_no_dormant_flow_unless_it_is_a_partition_that_began_in_its_life() {
     for cut in [None, Some(routes(Side::Outside, "0.0.0.0/0")), Some(Cut::Partition)] {
         let mut rig = Rig::new("");
         let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
@@ -368,6 +387,9 @@ fn a_later_fault_wakes_no_dormant_flow_unless_it_is_a_partition() {
         rig.pair.set_cuts(&Vec::from_iter(cut.clone().into_iter().chain([Cut::Suspected])));
         (0..2).for_each(|_| rig.wait(2.0));
         rig.pair.owner_mut().set_routed(true);
+        if cut == Some(Cut::Partition) {
+            rig.pair.end_partition(std::time::Duration::from_secs(1004));
+        }
         rig.pair.set_cuts(&[Cut::Suspected]);
         rig.wait(10.0);
         assert_eq!(rig.inbound(&udp(SERVER, external)).is_ok(), cut == Some(Cut::Partition), "{cut:?}");

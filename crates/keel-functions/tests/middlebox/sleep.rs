@@ -138,7 +138,7 @@ fn rejudge_and_kill_reach_a_sleeper_so_that_no_partition_brings_it_back() {
             it.rig.apply(&kind.settings("firewall.rules = [{ action = 'drop' }]"));
             assert_eq!(it.rig.rejudge(), 1);
         }
-        it.rig.pair.set_cuts(&[Cut::Partition]);
+        it.rig.pair.end_partition(std::time::Duration::from_hours(24));
         assert_eq!((it.rig.sleepers(), it.lets_in(&answer)), (0, false), "{kind:?}");
     }
 }

@@ -241,8 +241,7 @@ fn one_outlasts_a_partition_however_late_a_neighbour_asks_for_its_far_end() {
         (0..neighbour_calls_at).for_each(|_| rig.wait(1.0));
         assert_eq!(gre(&mut rig, Inside, NEIGHBOUR), Err(TunnelTaken));
         rig.wait(1000.0);
-        rig.pair.set_cuts(&[Cut::Partition]);
-        rig.pair.set_cuts(&[]);
+        rig.pair.end_partition(std::time::Duration::from_secs(neighbour_calls_at + 1000));
         rig.wait(10.0);
         assert_eq!(gre(&mut rig, Outside, EXTERNAL), Ok(HOME));
         assert_eq!(rig.records().len(), 1);

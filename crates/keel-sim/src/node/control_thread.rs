@@ -161,6 +161,20 @@ impl World {
         if matches!(&command, Command::Adopt(_, entry) if entry.cause.is_failover()) {
             self.running(member).troubled_until = self.now;
         }
+        if matches!(command, Command::Trouble | Command::Partition(_)) {
+            let absences = self.timeline.silences.absences(self.now, member.node.index(), &self.nodes);
+            let (now, has_unrouted) = (self.now, !self.network.unrouted.is_empty());
+            let process = self.running(member);
+            if !absences.is_empty() || has_unrouted {
+                process.troubled_until = now;
+            }
+            if matches!(command, Command::Partition(_))
+                && absences.len() >= 2
+                && absences.contains(&Absence::CutOff)
+            {
+                process.parted_until = now;
+            }
+        }
         if let Command::Cuts(cuts) = &command {
             self.running(member).cuts.clone_from(cuts);
             self.note_rightful_cuts(member);

@@ -103,6 +103,9 @@ impl<F: BurstFunction> Engine<F> {
                 owner.set_time(now);
                 let (paid, has_more_to_pay) = owner.walk(self.settings.log_bytes, &self.function);
                 self.events.add(Event::RecordsCredited, paid);
+                if paid > 0 {
+                    owner.log_notes_again();
+                }
                 let (expired, more) = owner.expire(most, &mut self.maintenance.due, &mut self.function);
                 self.events.add(Event::RecordsExpired, expired);
                 more || has_more_to_pay

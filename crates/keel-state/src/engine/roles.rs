@@ -88,7 +88,7 @@ impl<F: BurstFunction> Engine<F> {
             return;
         }
         if entry.cause.is_failover() {
-            self.note_failover(now);
+            self.trouble_owners(now);
         }
         let Shard { owner, epoch, .. } = self.shards[id.index()];
         if owner == Some(self.me)
@@ -240,7 +240,7 @@ impl<F: BurstFunction> Engine<F> {
                 &recovery.entry,
                 &self.settings,
                 now,
-                (&self.surroundings.cuts, self.surroundings.is_routed),
+                (&self.surroundings.cuts, self.surroundings.reach(id)),
             );
             self.introduce(now, &mut owner);
             self.function.begin_owning(id);

@@ -7,6 +7,11 @@ impl<F: BurstFunction> Engine<F> {
     /// Says that every node can now read `format`, to [the function](crate::NetworkFunction::use_format) too.
     pub fn use_format(&mut self, format: Format) {
         self.function.use_format(format);
+        self.write_notes_in(format);
+    }
+
+    pub(crate) fn write_notes_in(&mut self, format: Format) {
+        self.surroundings.logs_notes = format.runtime >= 17;
     }
 
     /// A record of a shard that this worker owns, as `format` has it, if that is any different. See [`Record::upgraded`].

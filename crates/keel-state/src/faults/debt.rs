@@ -7,6 +7,7 @@
 //!
 //! A deadline that a fault has moved by over a second is [credited](ShardTime::is_credited). No deadline moves back.
 
+use super::KNOWN_MS;
 use crate::{Cut, MAX_RECORDS, NetworkFunction, SHORTEST_OUTAGE, Seq, ShardTime, Slot, Timeout};
 
 pub(super) const DAY_MS: u32 = 86_400_000;
@@ -50,6 +51,20 @@ impl Fault {
     ) -> bool {
         self.is_endless() || deadline.millis_since(self.start) >= 0 && self.hits(function, record)
     }
+
+    /// Whether a record has never been answered, and sent its last packet into this fault, which went on until `end`. Flows go on opening
+    /// while a router is lost, so those of many timeouts would otherwise be live together. In a streak, the first second may have had gaps.
+    pub fn was_only_tried<F: NetworkFunction>(
+        &self,
+        function: &F,
+        record: &F::Record,
+        (deadline, timeout): (ShardTime, Timeout),
+        end: ShardTime,
+    ) -> bool {
+        matches!(self.cut, Some(Cut::Routes(side, _)) if function.unanswered_by(record) == Some(side))
+            && !deadline.is_credited()
+            && end.age_of(deadline.minus_millis(timeout.millis())) + KNOWN_MS < self.lost_ms
+    }
 }
 
 /// Faults that have ended together.
@@ -71,6 +86,7 @@ impl Debt {
         timeout: Timeout,
     ) -> ShardTime {
         let caught = self.ended.iter().filter(|it| it.has_caught(function, record, deadline));
+        let caught = caught.filter(|it| !it.was_only_tried(function, record, (deadline, timeout), self.end));
         let Some(longest) = caught.max_by_key(|it| it.lost_ms) else { return deadline };
         let whole = self.end.after(timeout.min(Timeout::MAX));
         if longest.is_endless() {
@@ -112,6 +128,7 @@ impl Debts {
         if self.all.is_empty() {
             self.position = 0;
         } else if self.all.len() >= MOST_DEBTS {
+            debt.end = self.all.iter().fold(debt.end, |end, it| end.plus_millis(it.debt.end.age_of(end)));
             let all = || self.faults().chain(&debt.ended);
             let age_ms = all().map(|it| debt.end.age_of(it.start)).max().unwrap_or(0);
             let lost_ms = all().map(|it| it.lost_ms).fold(age_ms, u32::max);
@@ -125,6 +142,25 @@ impl Debts {
     #[inline]
     pub(super) fn is_empty(&self) -> bool {
         self.all.is_empty()
+    }
+
+    /// It changes when there is a new debt, and when the last has been settled.
+    #[inline]
+    pub(super) fn mark(&self) -> Option<(ShardTime, u64)> {
+        self.all.last().map(|it| (it.debt.end, it.until))
+    }
+
+    /// The slot that the walk has come to, and each debt that it has yet to finish, with the slots that are left.
+    pub(super) fn unfinished(&self) -> (u32, impl Iterator<Item = (&Debt, u32)>) {
+        let left = self.all.iter().filter(|it| it.until > self.position);
+        ((self.position % LAP) as u32, left.map(|it| (&it.debt, (it.until - self.position) as u32)))
+    }
+
+    /// The inverse.
+    pub(super) fn resumed(slot: u32, debts: Vec<(Debt, u32)>) -> Self {
+        let position = u64::from(slot) % LAP;
+        let owed = |(debt, left)| Owed { debt, until: position + u64::from(left).min(LAP), paid_in: None };
+        Self { all: debts.into_iter().map(owed).collect(), position }
     }
 
     /// Those that the next owner would have to make up for.

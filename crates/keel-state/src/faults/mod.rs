@@ -5,10 +5,11 @@
 //! - When a known fault ends, the shard has a [`debt`]. The owner pays it by moving deadlines, through the log, and forgets the fault.
 //! - While a fault is in force, and for a timeout after any, however short or doubtful, a record that is due *sleeps* in place of expiring.
 //!
-//! The owner tells the copies a few times a second what the next would need, in its [`notes`]. That may be lost. To a new owner the time since
-//! the last notes is a stop, so it can only keep records longer.
+//! A few times a second, and with each step of a walk, the owner writes what the next would need into the log, as its [`notes`]. To a new owner
+//! the time since the last notes is a stop, so it can only keep records longer.
 
 mod debt;
+mod debt_notes;
 mod extent;
 mod notes;
 mod streak;
@@ -22,12 +23,11 @@ use self::streak::Streak;
 use crate::time::GRACE_MS;
 use crate::{Cut, NetworkFunction, Record, SHORTEST_OUTAGE, ShardTime, Slot, Timeout};
 
-/// A fault is seen up to so long after it has begun. While there is room, no record expires sooner after its deadline.
-pub(crate) const NOTICE_MS: u32 = 300;
+/// A fault is seen up to so long after it has begun, if BFD takes no longer than [`FAST_DETECTION`].
+const NOTICE_MS: u32 = 300;
+const FAST_DETECTION: Duration = Duration::from_millis(50);
 /// How often the copies are told. With the time that a takeover may take, it is well within the shortest outage.
 const TOLD_EVERY_MS: u32 = 250;
-/// A partition is confirmed up to so long after the suspicion of it has ended.
-const CONFIRMED_WITHIN_MS: u32 = 3000;
 /// How late a record may expire (rule 9).
 pub(crate) const LATEST_MS: u32 = 1000;
 const KNOWN_MS: u32 = SHORTEST_OUTAGE.as_millis() as u32;
@@ -85,14 +85,6 @@ impl Watched {
         let Some(since) = self.since else { return self.earlier };
         Some(Streak::of(self.earlier, since, now.age_of(since), now))
     }
-
-    fn in_force(&self, now: ShardTime) -> Option<Fault> {
-        self.since.and(self.streak(now)).map(|it| fault(Some(self.cut.clone()), it))
-    }
-}
-
-fn fault(cut: Option<Cut>, streak: Streak) -> Fault {
-    Fault::new(cut, streak.since.minus_millis(NOTICE_MS), streak.lost_ms)
 }
 
 #[derive(Clone, Debug, Default)]
@@ -103,6 +95,8 @@ pub(crate) struct Faults {
     service: Service,
     /// For so long packets wait for a worker that does not run, and are only late.
     hold_ms: u32,
+    /// By how much BFD is slower than [`FAST_DETECTION`].
+    slowness_ms: u32,
     breaks: Option<Streak>,
     cuts: Vec<Watched>,
     /// When the last fault of any kind ended, for as long as that can keep a record.
@@ -133,14 +127,39 @@ impl Faults {
         }
     }
 
-    /// Whether the copies, which have these `notes`, are due for new ones. They soon hear that debts are paid, so as not to pay them again,
+    /// Whether the copies, which have these `notes`, are due for new ones. They soon hear of debts and of their payment, so as not to pay them again,
     /// and of a new fault, since a planned handover takes the time since the last notes to have had none.
     #[inline]
     pub fn has_news(&self, notes: &Notes) -> bool {
         let is_new = |at: ShardTime| notes.troubled_at.is_none_or(|told| at.age_of(told) > TOLD_EVERY_MS);
-        let is_urgent = notes.has_debts && self.debts.is_empty() || self.troubled_at.is_some_and(is_new);
+        let is_urgent = notes.debts != self.debts.mark() || self.troubled_at.is_some_and(is_new);
         let least_ms = if is_urgent { 1 } else { TOLD_EVERY_MS };
         self.served_at.0.wrapping_sub(notes.served_at.0) >= least_ms
+    }
+
+    /// Notes how long BFD takes to notice a failure.
+    pub fn set_detection_time(&mut self, time: Duration) {
+        self.slowness_ms =
+            time.saturating_sub(FAST_DETECTION).min(Duration::from_hours(1)).as_millis() as u32;
+    }
+
+    /// A fault is seen up to so long after it has begun. While there is room, no record expires sooner after its deadline.
+    #[inline]
+    pub fn notice_ms(&self) -> u32 {
+        NOTICE_MS + self.slowness_ms
+    }
+
+    fn fault(&self, cut: Option<Cut>, streak: Streak) -> Fault {
+        Fault::new(cut, streak.since.minus_millis(self.notice_ms()), streak.lost_ms)
+    }
+
+    /// Notes a partition that began and ended so long before `now`. Its nodes come to hand packets off again one by one.
+    pub fn note_partition(&mut self, now: ShardTime, began: Duration, ended: Duration) {
+        let [began_ms, ended_ms] = [began, ended].map(|it| it.as_millis().min(OLDEST_FAULT_MS.into()) as u32);
+        let lost_ms = began_ms.saturating_sub(ended_ms) + NOTICE_MS;
+        let fault = Fault::new(Some(Cut::Partition), now.minus_millis(began_ms + NOTICE_MS), lost_ms);
+        self.troubled_at = Some(now);
+        self.owe(now, vec![fault], now.minus_millis(ended_ms).plus_millis(NOTICE_MS));
     }
 
     /// Notes a fault that may have lost a packet of any record, and has not stopped this shard.
@@ -148,9 +167,9 @@ impl Faults {
         self.troubled_at = Some(now);
     }
 
-    /// Whether a moment that was so long `ago` lies in the time since the shard last served.
+    /// Whether a moment that was so long `ago` lies in the time since the shard last served, or in the stop for a planned handover.
     pub fn has_missed(&self, now: ShardTime, ago: Duration) -> bool {
-        ago.as_millis() <= self.gap_ms(now).into()
+        ago.as_millis() <= (self.gap_ms(now) + GRACE_MS).into()
     }
 
     /// Notes which cuts are in force from `now` on.
@@ -159,44 +178,24 @@ impl Faults {
         let was_looking =
             matches!(self.service, Service::Stalled | Service::Unrouted) || self.gap_ms(now) <= GRACE_MS;
         let since = if was_looking { now } else { now.minus_millis(self.gap_ms(now).min(OLDEST_FAULT_MS)) };
-        let mut ended = Vec::new();
         for cut in cuts {
-            let at = self.cuts.iter().position(|it| it.cut == *cut).unwrap_or_else(|| {
-                self.cuts.push(Watched { cut: cut.clone(), since: None, earlier: None });
-                self.cuts.len() - 1
-            });
-            if self.cuts[at].since.is_none() {
-                // A suspicion that ended before the shard stopped is too long ago to be this one, unless it has just been confirmed.
-                let is_another = *cut == Cut::Suspected && !cuts.contains(&Cut::Partition);
-                self.cuts[at].earlier.take_if(|it| is_another && it.is_settled(now));
-                self.cuts[at].since = Some(since);
-                ended.extend((*cut == Cut::Partition).then(|| self.confirm_partition(now)));
+            match self.cuts.iter_mut().find(|it| it.cut == *cut) {
+                Some(watched) => _ = watched.since.get_or_insert(since),
+                None => self.cuts.push(Watched { cut: cut.clone(), since: Some(since), earlier: None }),
             }
         }
+        let mut ended = Vec::new();
         for watched in self.cuts.iter_mut().filter(|it| it.since.is_some() && !cuts.contains(&it.cut)) {
             let streak = watched.streak(now).expect("it was in force");
-            watched.earlier = match watched.cut {
-                Cut::Suspected => Some(Streak { settled_at: now.plus_millis(CONFIRMED_WITHIN_MS), ..streak }),
-                _ if streak.is_known(now) => {
-                    ended.push(fault(Some(watched.cut.clone()), streak));
-                    None
-                }
-                _ => Some(streak),
-            };
-            (watched.since, self.troubled_at) = (None, Some(now));
+            // A partition that is in force is the rest of one that is known.
+            let is_known = watched.cut == Cut::Partition || streak.is_known(now);
+            let streak = Some(streak).filter(|_| watched.cut != Cut::Suspected);
+            ended.extend(streak.filter(|_| is_known).map(|it| (watched.cut.clone(), it)));
+            (watched.since, watched.earlier, self.troubled_at) =
+                (None, streak.filter(|_| !is_known), Some(now));
         }
-        self.owe(now, ended);
-    }
-
-    /// A partition is often known only as it ends, and never before it has lasted for a second. It began with the suspicion of it.
-    fn confirm_partition(&mut self, now: ShardTime) -> Fault {
-        let suspicion = self.cuts.iter_mut().find(|it| it.cut == Cut::Suspected).and_then(|it| {
-            let since = it.streak(now)?.since;
-            (it.since, it.earlier) = (it.since.map(|_| now), None);
-            Some(since)
-        });
-        let lost_ms = suspicion.map_or(0, |since| now.age_of(since)).max(KNOWN_MS);
-        Fault::new(Some(Cut::Partition), now.minus_millis(lost_ms + NOTICE_MS), lost_ms)
+        let ended = ended.into_iter().map(|(cut, streak)| self.fault(Some(cut), streak)).collect();
+        self.owe(now, ended, now);
     }
 
     /// Notes the shard's `service` at its turn. No record's timeout is over `longest`, and there is none if no record has any.
@@ -233,10 +232,11 @@ impl Faults {
         if let Some(stop) = stop {
             self.troubled_at = Some(now);
             self.breaks = Some(stop).filter(|it| !it.is_known(now));
-            self.owe(now, Vec::from_iter(stop.is_known(now).then(|| fault(None, stop))));
+            self.owe(now, Vec::from_iter(stop.is_known(now).then(|| self.fault(None, stop))), now);
         }
         self.breaks.take_if(|it| it.is_settled(now));
-        self.troubled_at.take_if(|at| now.age_of(*at) > longest.millis().saturating_add(NOTICE_MS));
+        let sleep_ms = longest.millis().saturating_add(self.notice_ms());
+        self.troubled_at.take_if(|at| now.age_of(*at) > sleep_ms);
     }
 
     fn age_cuts(&mut self, now: ShardTime) {
@@ -248,7 +248,7 @@ impl Faults {
         });
     }
 
-    fn owe(&mut self, now: ShardTime, ended: Vec<Fault>) {
+    fn owe(&mut self, now: ShardTime, ended: Vec<Fault>, end: ShardTime) {
         if ended.is_empty() {
             return;
         }
@@ -258,7 +258,9 @@ impl Faults {
         };
         self.credits.extend(ended.iter().map(credit));
         let others = self.in_force(now).filter(|it| it.lost_ms >= KNOWN_MS && it.cut != Some(Cut::Suspected));
-        self.debts.add(Debt { ended, others: others.collect(), end: now });
+        // A partition may be told of after its end, and they cover none of it by the time since.
+        let others = others.map(|it| Fault { lost_ms: it.lost_ms.saturating_sub(now.age_of(end)), ..it });
+        self.debts.add(Debt { ended, others: others.collect(), end });
     }
 
     /// For tests, whose clocks leap: takes a shard that was serving to have gone on for `passed`.
@@ -289,8 +291,9 @@ impl Faults {
     }
 
     fn in_force(&self, now: ShardTime) -> impl Iterator<Item = Fault> {
-        let stop = self.stop(now).map(|it| fault(None, it));
-        stop.into_iter().chain(self.cuts.iter().filter_map(move |it| it.in_force(now)))
+        let stop = self.stop(now).map(|it| self.fault(None, it));
+        let cut = move |it: &Watched| Some(self.fault(Some(it.cut.clone()), it.since.and(it.streak(now))?));
+        stop.into_iter().chain(self.cuts.iter().filter_map(cut))
     }
 
     /// Whether any record may outlive its deadline.
@@ -332,7 +335,7 @@ impl Faults {
         let deadline = self.paid_deadline(function, record, slot);
         let stop = self.stop(now).or(self.breaks).zip(function.idle_timeout(record));
         let Some((stop, timeout)) = stop else { return deadline };
-        let fault = fault(None, stop);
+        let fault = self.fault(None, stop);
         match stop.is_known(now) {
             // Whatever arrives shows that it is over, a little before the owner notes that.
             true if self.service != Service::Unrouted => {
@@ -372,7 +375,7 @@ impl Faults {
 
     /// For how much longer the faults that have ended let a record with this timeout sleep.
     pub fn sleep_left_ms(&self, now: ShardTime, timeout_ms: u32) -> u32 {
-        let lasts_ms = timeout_ms.saturating_add(NOTICE_MS);
+        let lasts_ms = timeout_ms.saturating_add(self.notice_ms());
         self.troubled_at.map_or(0, |at| lasts_ms.saturating_sub(now.age_of(at)))
     }
 }

@@ -1,16 +1,19 @@
 //! What an owner tells a shard's copies of its [`Faults`], since the next owner may not have seen them.
 //!
-//! A cut is named by its kind and a digest. A new owner goes on with one that it sees too. Any other, and any debt that was
-//! not yet paid, it makes up for at once, to the records within its [`extent`].
+//! A cut is named by its kind and a digest. A new owner goes on with one that it sees too. Any other it makes up for at once, to the
+//! records within its [`extent`].
+//!
+//! In the log they begin with their length, and are followed by the [debts](debt_notes). In format 16 they travel beside the log, may be
+//! lost, and name each debt as a fault that has just ended. So they do in the log if there is no room for the debts.
 
 use arrayvec::ArrayVec;
 use ipnet::IpNet;
 use twox_hash::XxHash3_64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
-use super::debt::Fault;
+use super::debt::{Debts, Fault};
 use super::streak::Streak;
-use super::{Faults, Watched, extent};
+use super::{Faults, Watched, debt_notes, extent};
 use crate::decode::{Malformed, take};
 use crate::{Cut, ShardId, ShardTime, Side};
 
@@ -94,7 +97,7 @@ const NONE: u32 = u32::MAX;
 #[repr(C, packed)]
 struct Noted {
     kind: FaultKind,
-    /// Of a cut that is in force, or else [`UNPAID`]. A suspicion that has ended has [`ENDED`], and the milliseconds in which it may yet be confirmed.
+    /// Of a cut that is in force, or else [`UNPAID`].
     digest: u32,
     since: ShardTime,
     /// How many bytes of its [`extent`] follow.
@@ -103,7 +106,6 @@ struct Noted {
 
 /// The fault has ended, or there was no room for its digest.
 const UNPAID: u32 = 0;
-const ENDED: u32 = 2;
 
 fn digest(cut: &Cut) -> u32 {
     let hash = match cut {
@@ -125,29 +127,38 @@ fn digest(cut: &Cut) -> u32 {
 /// The notes as they travel. A copy passes them on as they came.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Notes {
+    pub is_logged: bool,
+    /// Only their writer is sure to know these three.
     pub served_at: ShardTime,
-    /// Only their writer knows these.
-    pub has_debts: bool,
+    pub debts: Option<(ShardTime, u64)>,
     pub troubled_at: Option<ShardTime>,
-    pub bytes: ArrayVec<u8, MOST_BYTES>,
+    pub bytes: Vec<u8>,
 }
 
 impl Notes {
-    /// Notes that have arrived.
+    /// Notes that have arrived beside the log.
     pub fn checked(bytes: &[u8]) -> Result<Self, Malformed> {
-        Ok(Self {
-            served_at: parse(bytes)?.0.served_at,
-            has_debts: false,
-            troubled_at: None,
-            bytes: bytes.try_into().map_err(|_| Malformed)?,
-        })
+        Ok(Self { served_at: parse(bytes)?.0.served_at, bytes: bytes.into(), ..Self::default() })
+    }
+
+    /// Replaces them by those of a batch.
+    #[cold]
+    pub fn take_from_log(&mut self, bytes: &[u8]) {
+        *self = Self { is_logged: true, bytes: bytes.into(), ..Self::default() };
     }
 
     /// What a new owner begins with at `now`, if it sees these `cuts`. It has yet to note them.
     pub(super) fn read(&self, now: ShardTime, cuts: &[Cut]) -> Faults {
-        let read = parse(&self.bytes).map(|(head, noted)| into_faults(&head, &noted, now, cuts));
+        let read = || {
+            let (own, debts) = match self.bytes.split_first().filter(|_| self.is_logged) {
+                Some((&len, rest)) => rest.split_at_checked(len.into()).ok_or(Malformed)?,
+                None => (&self.bytes[..], &[][..]),
+            };
+            let (head, noted) = parse(own)?;
+            Ok(into_faults(&head, &noted, debt_notes::read(debts)?, now, cuts))
+        };
         // No owner has told this copy anything.
-        read.unwrap_or_default()
+        read().unwrap_or_else(|Malformed| Faults::default())
     }
 }
 
@@ -165,14 +176,14 @@ fn parse(mut bytes: &[u8]) -> Result<(Head, Vec<Parsed<'_>>), Malformed> {
     Ok((head, all))
 }
 
-fn into_faults(head: &Head, noted: &[Parsed<'_>], now: ShardTime, cuts: &[Cut]) -> Faults {
+fn into_faults(head: &Head, noted: &[Parsed<'_>], debts: Debts, now: ShardTime, cuts: &[Cut]) -> Faults {
     let served_at = head.served_at;
     let ago = |ms: u32| (ms != NONE).then(|| served_at.minus_millis(ms));
     let settled_at = served_at.plus_millis(head.breaks_settled_in_ms.into());
     let breaks =
         ago(head.breaks_ago_ms).map(|since| Streak { since, lost_ms: head.breaks_lost_ms, settled_at });
     let mut faults =
-        Faults { served_at, breaks, troubled_at: ago(head.troubled_ago_ms), ..Faults::default() };
+        Faults { served_at, breaks, debts, troubled_at: ago(head.troubled_ago_ms), ..Faults::default() };
     faults.skipped = ago(head.skipped_ago_ms).map(|end| (end, head.skipped_ms));
     let mut unpaid = Vec::new();
     for &(Noted { kind, digest: noted, since, .. }, bytes) in noted {
@@ -180,37 +191,36 @@ fn into_faults(head: &Head, noted: &[Parsed<'_>], now: ShardTime, cuts: &[Cut]) 
         let since = now.minus_millis(age_ms);
         let seen = cuts.iter().find(|it| FaultKind::of(Some(it)) == kind && digest(it) == noted);
         match seen.cloned().or_else(|| extent::read(kind, bytes).unwrap_or_else(|Malformed| kind.widest())) {
-            Some(cut @ Cut::Suspected) if noted >= ENDED => {
-                let settled_at = served_at.plus_millis((noted - ENDED).min(super::CONFIRMED_WITHIN_MS));
-                faults.cuts.push(Watched {
-                    cut,
-                    since: None,
-                    earlier: Some(Streak { since, lost_ms: 0, settled_at }),
-                })
-            }
+            // An owner of the last release also tells of a suspicion that has ended.
+            Some(Cut::Suspected) if noted != digest(&Cut::Suspected) => {}
             Some(cut) if noted != UNPAID => {
                 faults.cuts.push(Watched { cut, since: Some(since), earlier: None })
             }
             cut => unpaid.push(Fault::new(cut, since, age_ms)),
         }
     }
-    faults.owe(now, unpaid);
+    faults.owe(now, unpaid, now);
     faults
 }
 
 impl Faults {
     /// What the copies are to be told.
     #[cold]
-    pub fn notes(&self) -> Notes {
+    pub fn notes(&self, is_logged: bool) -> Notes {
+        let debts = is_logged.then(|| debt_notes::write(&self.debts)).flatten();
+        let own = self.encode(debts.is_none());
+        let len = is_logged.then_some(own.len() as u8);
+        let bytes = len.into_iter().chain(own).chain(debts.into_iter().flatten()).collect();
         Notes {
+            is_logged,
             served_at: self.served_at,
-            has_debts: !self.debts.is_empty(),
+            debts: self.debts.mark(),
             troubled_at: self.troubled_at,
-            bytes: self.encode(),
+            bytes,
         }
     }
 
-    fn encode(&self) -> ArrayVec<u8, MOST_BYTES> {
+    fn encode(&self, names_debts: bool) -> ArrayVec<u8, MOST_BYTES> {
         let served_at = self.served_at;
         let ago = |at: Option<ShardTime>| at.map_or(NONE, |at| served_at.age_of(at));
         let head = Head {
@@ -224,18 +234,12 @@ impl Faults {
                 .breaks
                 .map_or(0, |it| it.settled_at.millis_since(served_at).max(0) as u16),
         };
-        // A suspicion that has just ended may yet be confirmed.
-        let cuts =
-            self.cuts.iter().filter(|it| it.since.is_some() || it.cut == Cut::Suspected).filter_map(|it| {
-                let since = it.earlier.map(|it| it.since).or(it.since)?;
-                let ended = it
-                    .earlier
-                    .filter(|_| it.since.is_none())
-                    .map(|it| ENDED + it.settled_at.age_of(served_at));
-                let (kind, digest) = (FaultKind::of(Some(&it.cut)), ended.unwrap_or_else(|| digest(&it.cut)));
-                Some((Noted { kind, digest, since, extent_len: 0 }, vec![&it.cut]))
-            });
-        let unpaid = self.debts.faults().map(|it| {
+        let cuts = self.cuts.iter().filter_map(|it| {
+            let since = it.since.map(|since| it.earlier.map_or(since, |earlier| earlier.since))?;
+            let (kind, digest) = (FaultKind::of(Some(&it.cut)), digest(&it.cut));
+            Some((Noted { kind, digest, since, extent_len: 0 }, vec![&it.cut]))
+        });
+        let unpaid = self.debts.faults().filter(|_| names_debts).map(|it| {
             let (kind, since) = (FaultKind::of(it.cut.as_ref()), it.start);
             (Noted { kind, digest: UNPAID, since, extent_len: 0 }, Vec::from_iter(&it.cut))
         });

@@ -118,6 +118,11 @@ pub trait NetworkFunction {
         cut.is_of_whole_side()
     }
 
+    /// The side that such a record has only sent packets to, and never had one from. It gets no time back if it was sending into a lost router there.
+    fn unanswered_by(&self, _record: &Self::Record) -> Option<Side> {
+        None
+    }
+
     /// Whether such a record may [sleep](crate::Vitality::Asleep) for a timeout after any fault, however short or doubtful. A function that says so
     /// must ask for the [vitality](Transaction::vitality) of each record that a packet finds.
     fn may_sleep(&self, _record: &Self::Record) -> bool {

@@ -3,13 +3,10 @@
 use std::time::Duration;
 
 use super::Owner;
-use crate::faults::{self, NOTICE_MS, Service};
+use crate::faults;
 use crate::picked::Picked;
 use crate::time::GRACE_MS;
-use crate::{
-    BurstFunction, Cut, Derived, Due, Expired, NetworkFunction, Record, ShardTime, Slot, Time, Timeout,
-    Vitality,
-};
+use crate::{BurstFunction, Derived, Due, Expired, NetworkFunction, Record, ShardTime, Slot, Vitality};
 
 /// How long it takes to look at every alarm, while there is room. With the time that a fault takes to be seen, it is how late a record may expire (rule 9).
 const SWEEP_LAP_MS: usize = 250;
@@ -92,7 +89,8 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.expect_serving();
         // While room is short, a record that waited for the sweep might cost a subscriber a new flow.
         let is_exact = self.is_short_of_room(function);
-        let horizon = self.writer.time.minus_millis(if is_exact { 0 } else { NOTICE_MS });
+        let horizon =
+            self.writer.time.minus_millis(if is_exact { 0 } else { self.writer.faults.notice_ms() });
         let more = match is_exact {
             _ if !self.put_off.is_empty() => {
                 due.clear();
@@ -395,33 +393,6 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             self.writer.faults.debts.pass(slot, self.log.last().next());
         }
         (paid, true)
-    }
-
-    /// Notes which cuts are in force from `now` on.
-    pub fn note_cuts(&mut self, now: Time, cuts: &[Cut]) {
-        self.writer.faults.note_cuts(self.log.clock.time(now), cuts);
-    }
-
-    /// Notes whether packets can arrive and leave at `now`. No record's timeout is over `longest`.
-    pub fn note_service(&mut self, now: Time, is_routed: bool, commits: bool, longest: Option<Timeout>) {
-        let service = match self.gate.take_staleness(now) {
-            _ if !is_routed => Service::Unrouted,
-            _ if !commits || self.is_at_bound() => Service::Stalled,
-            true => Service::Lossy,
-            false => Service::Whole,
-        };
-        let has_records = self.store.flows() + self.store.sleepers() > 0;
-        let faults = &mut self.writer.faults;
-        faults.note_service(self.log.clock.time(now), service, longest.filter(|_| has_records));
-        faults.debts.settle(self.log.committed());
-        if longest.is_some() && faults.has_news(&self.log.notes) {
-            let (clock, millis) =
-                (&self.log.clock, |it: Duration| it.min(ShardTime::MAX_SPAN).as_millis() as u32);
-            let skipped = clock.skips.summary(clock.age(now));
-            faults.skipped =
-                skipped.map(|(ago, length)| (clock.time(now).minus_millis(millis(ago)), millis(length)));
-            self.log.notes = faults.notes();
-        }
     }
 }
 

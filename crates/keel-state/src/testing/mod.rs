@@ -137,6 +137,7 @@ impl<F: BurstFunction> Network<F> {
     ) -> Self {
         let engine = |n| {
             let mut engine = Engine::new(member(n), settings, function(), stores.clone());
+            engine.write_notes_in(crate::Formats::RUNTIME.newest);
             engine.park_for((0..nodes).map(|n| member(n).node).collect());
             engine
         };

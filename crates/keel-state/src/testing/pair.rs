@@ -163,6 +163,14 @@ impl<F: BurstFunction> Pair<F> {
         }
     }
 
+    /// Tells every engine that the cuts are over, and that the last so long was a partition.
+    pub fn end_partition(&mut self, lasted: std::time::Duration) {
+        let now = self.network.now;
+        let start = crate::Time::from_nanos(now.as_nanos().saturating_sub(lasted.as_nanos() as u64));
+        self.network.engines.iter_mut().for_each(|engine| engine.note_partition(now, start..now));
+        self.set_cuts(&[]);
+    }
+
     /// Tells every engine which cuts are in force.
     pub fn set_cuts(&mut self, cuts: &[crate::Cut]) {
         self.network.engines.iter_mut().for_each(|engine| engine.set_cuts(self.network.now, cuts));

@@ -58,7 +58,13 @@ struct Shard {
 
 impl Shard {
     fn new() -> Self {
-        let network = Network::new(3, Settings::new(1), || Patient, || Store::new(100, HashKey([1, 2]), ()));
+        Self::in_format(Formats::RUNTIME.newest)
+    }
+
+    fn in_format(format: Format) -> Self {
+        let mut network =
+            Network::new(3, Settings::new(1), || Patient, || Store::new(1000, HashKey([1, 2]), ()));
+        network.engines.iter_mut().for_each(|it| it.use_format(format));
         let mut shard = Self { network, entry: first_entry(&[0, 1]) };
         (0..3).for_each(|node| shard.network.adopt(node, SHARD, &shard.entry));
         shard.run(1);
@@ -281,14 +287,14 @@ fn so_does_one_whose_shard_is_handed_over_just_after_a_short_fault() {
     }
 }
 
-/// Whether a message is an owner's notes, in either format.
+/// Whether a message is an owner's notes of format 16.
 fn is_notes(message: &Datagram) -> bool {
     message.channel == Channel::Log && matches!(message.bytes[0], 7 | 8)
 }
 
 #[test]
 fn a_new_backup_that_missed_its_first_notes_takes_over_with_no_outage() {
-    let mut shard = Shard::new();
+    let mut shard = Shard::in_format(Formats::RUNTIME.oldest);
     shard.entry = next_entry(&shard.entry, &[0, 1, 2]);
     (0..3).for_each(|node| shard.network.adopt(node, SHARD, &shard.entry));
     let mut is_first = true;
@@ -303,7 +309,7 @@ fn a_new_backup_that_missed_its_first_notes_takes_over_with_no_outage() {
 
 #[test]
 fn so_does_an_heir_that_missed_the_latest_ones() {
-    let mut shard = Shard::new();
+    let mut shard = Shard::in_format(Formats::RUNTIME.oldest);
     shard.run_with(1500, |it| !is_notes(it));
     let (now, epoch) = (shard.network.now, shard.entry.epoch);
     shard.owner().stop(now, SHARD, epoch);
@@ -313,6 +319,67 @@ fn so_does_an_heir_that_missed_the_latest_ones() {
     shard.run(5);
     assert!(!shard.lets_far_end_in(1));
     assert_eq!(shard.owner().credits().count(), 0);
+}
+
+#[test]
+fn no_loss_of_messages_beside_the_log_makes_up_an_outage() {
+    for cause in [Cause::Move, Cause::Takeover] {
+        let mut shard = Shard::new();
+        shard.run_with(1500, |it| !is_notes(it));
+        shard.entry = Entry { past: Vec::new(), cause, ..next_entry(&shard.entry, &[1, 0]) };
+        (0..3).for_each(|node| shard.network.adopt(node, SHARD, &shard.entry));
+        shard.run(5);
+        assert!(!shard.lets_far_end_in(1));
+        assert_eq!(shard.owner().credits().count(), 0);
+    }
+}
+
+/// The second outage gives every flow its 3 s, and the takeover comes when some have had them.
+#[test]
+fn a_new_owner_goes_on_with_the_walk_and_pays_no_flow_twice() {
+    let mut shard = Shard::new();
+    (3..600).for_each(|flow| _ = shard.count(flow));
+    shard.run_unrouted(2);
+    shard.run(20);
+    let deadlines = |shard: &mut Shard| {
+        Vec::from_iter(shard.owner().store(SHARD).unwrap().records_from(Slot(0)).map(|(_, it)| it.deadline()))
+    };
+    let before = deadlines(&mut shard);
+    shard.run_unrouted(3);
+    while deadlines(&mut shard) == before {
+        shard.run_with(10, |_| true);
+    }
+    assert_eq!(deadlines(&mut shard).last(), before.last(), "the walk is over");
+    shard.fail_over();
+    shard.run(1);
+    for (after, before) in deadlines(&mut shard).into_iter().zip(before) {
+        assert!((3000..3100).contains(&after.millis_since(before)), "{before:?} became {after:?}");
+    }
+}
+
+/// The backup finds batches that have waited for it, and the owner is by then paused too.
+#[test]
+fn two_short_stalls_are_no_outage() {
+    let mut shard = Shard::new();
+    shard.network.inject(0, Side::Outside, [9u32, 0].as_bytes());
+    shard.network.now = shard.network.now + Duration::from_millis(130);
+    shard.network.settle_with(|message| message.to == 1);
+    shard.fail_over();
+    shard.run(6);
+    assert_eq!((shard.lets_far_end_in(1), shard.owner().credits().count()), (false, 0));
+}
+
+#[test]
+fn trouble_during_a_handover_lets_the_heirs_flows_sleep() {
+    let mut shard = Shard::new();
+    let (now, epoch) = (shard.network.now, shard.entry.epoch);
+    shard.owner().stop(now, SHARD, epoch);
+    shard.network.engines.iter_mut().for_each(|it| it.note_trouble(now));
+    shard.run_with(20, |_| true);
+    shard.entry = Entry { past: Vec::new(), ..next_entry(&shard.entry, &[1, 0]) };
+    (0..3).for_each(|node| shard.network.adopt(node, SHARD, &shard.entry));
+    shard.run(IDLE_S - 5);
+    assert_eq!((shard.lets_far_end_in(1), shard.count(1)), (false, Some(2)));
 }
 
 #[test]
@@ -537,6 +604,35 @@ fn a_far_end_gets_in_before_the_walk_has_come_to_a_flow_that_timed_out_before_it
     }
     assert!(shard.lets_far_end_in(1));
     assert_eq!(shard.owner().events().get(Event::RecordsCredited), 0);
+}
+
+/// Both flows were due five seconds into the suspicion.
+#[test]
+fn a_partition_gives_time_only_from_its_own_start_and_until_its_own_end() {
+    for (began_s, ended_s, has_left_s) in [(10, 0, None), (20, 0, Some(IDLE_S)), (20, 8, Some(IDLE_S - 8))] {
+        let mut shard = Shard::new();
+        let now = shard.network.now;
+        shard.owner().set_cuts(now, &[Cut::Suspected]);
+        shard.run(20);
+        let now = shard.network.now;
+        let ago = |seconds: u64| Time::from_nanos(now.as_nanos() - seconds * 1_000_000_000);
+        shard.owner().note_partition(now, ago(began_s)..ago(ended_s));
+        shard.owner().set_cuts(now, &[]);
+        match has_left_s {
+            Some(seconds) => shard.expect_grace(seconds),
+            None => assert_eq!((shard.lets_far_end_in(1), shard.count(1)), (false, Some(2))),
+        }
+    }
+}
+
+#[test]
+fn a_flow_outlasts_a_fault_that_slow_bfd_shows_only_after_its_timeout() {
+    let mut shard = Shard::new();
+    shard.owner().set_detection_time(Duration::from_millis(900));
+    shard.run_with(5800, |_| true);
+    assert!(!shard.lets_far_end_in(1));
+    shard.run_unrouted(2);
+    shard.expect_grace(IDLE_S);
 }
 
 #[test]

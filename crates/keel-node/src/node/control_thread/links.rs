@@ -79,6 +79,7 @@ impl Links {
             control.peers_senders().for_each(|(at, tag)| neighbours.note_peers_sender(at, tag));
             let usual = control.usual_router_loss(now);
             control.set_router_loss(neighbours.check_links(now, self.echo_len, usual, is_overloaded, load));
+            control.set_detection_time(neighbours.longest_detection_time());
             control.set_lost_routes(neighbours.lost_routes());
             control.set_forwarding(match self.missing_route {
                 Some(_) => Forwarding::default(),

@@ -121,6 +121,8 @@ impl World {
         let (timeout, store) = (4000, || Store::new(64, HashKey([1, 2]), ()));
         let mut network =
             Network::new(3, Settings::new(1), || Prolonging(Duration::from_millis(timeout)), store);
+        let format = [Formats::RUNTIME.newest, Formats::RUNTIME.oldest][seed as usize % 2];
+        network.engines.iter_mut().for_each(|it| it.use_format(format));
         let (entry, random) = (first_entry(&[0, 1]), StdRng::seed_from_u64(seed));
         (0..3).for_each(|node| network.adopt(node, SHARD, &entry));
         let lives = vec![None; FLOWS as usize];
@@ -171,8 +173,10 @@ impl World {
                 )),
                 Scope::AllRouters if is_seen => is_routed = false,
                 Scope::Peers { .. } if is_seen => cuts.push(Cut::Suspected),
-                _ if fault.is_partition() && self.now < fault.end + fault.lag + 1000 => {
-                    cuts.push(Cut::Partition)
+                _ if fault.is_partition() && self.now == fault.end + fault.lag => {
+                    let now = self.network.now;
+                    let start = Time::from_nanos(now.as_nanos() - (fault.end - fault.start) * 1_000_000);
+                    self.network.engines.iter_mut().for_each(|it| it.note_partition(now, start..now));
                 }
                 _ => {}
             }
