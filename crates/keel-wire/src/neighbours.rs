@@ -78,7 +78,7 @@ struct Neighbour {
     exit: Exit,
     hop: NextHop,
     session: Session,
-    /// How long either end took to notice a failure when that was last up.
+    /// How long this node would have taken to notice a failure when that was last up.
     detection_time: Duration,
     ask_at: Time,
     /// ARP requests since its last reply.
@@ -513,7 +513,7 @@ impl Neighbours {
         sessions.filter(|session| session.is_up()).filter_map(|session| session.detection_time()).max()
     }
 
-    /// The longer of those two, counting sessions that are down by what they last had.
+    /// The same, counting sessions that are down by what they last had.
     pub fn longest_detection_time(&self) -> Duration {
         self.neighbours.iter().map(|it| it.detection_time).max().unwrap_or_default()
     }
@@ -568,9 +568,7 @@ impl Neighbours {
             }
             let up = neighbour.session.is_up();
             if up {
-                let [own, remote] =
-                    [neighbour.session.detection_time(), neighbour.session.remote_detection_time()];
-                neighbour.detection_time = own.max(remote).unwrap_or_default();
+                neighbour.detection_time = neighbour.session.detection_time().unwrap_or_default();
             }
             if std::mem::replace(&mut neighbour.hop.up, up) != up {
                 info!(router = %neighbour.ends.router(), "BFD is {}", if up { "up" } else { "down" });

@@ -30,7 +30,7 @@ pub(super) struct Trouble {
 }
 
 impl Control {
-    /// Takes in how long it takes this node or a router to notice that the other has failed.
+    /// Takes in how long it takes this node to notice that it has lost a router.
     pub fn set_detection_time(&mut self, time: Duration) {
         if std::mem::replace(&mut self.trouble.detection_time, time) != time {
             self.actions.push_back(Action::Worker(Command::DetectionTime(time)));

@@ -75,7 +75,7 @@ impl<F: BurstFunction> Engine<F> {
         self.surroundings.partition = Some((span, now));
     }
 
-    /// Says how long this node or a router takes to notice that the other has failed. A fault may have begun so long before it is seen.
+    /// Says how long this node takes to notice that it has lost a router. A fault may have begun so long before it is seen.
     pub fn set_detection_time(&mut self, time: Duration) {
         self.surroundings.detection_time = time;
         self.for_each_owner(|owner| owner.faults_mut().set_detection_time(time));
