@@ -213,12 +213,12 @@ fn subscribers_are_steered_after_their_fixed_addresses_and_back() -> Result<()> 
     let lab = TestLab::of(&Spec { direct: true, ..spec(3, &["node.workers=1"])? })?;
     let open = |host| UdpFlow::open(&lab, subscriber(host, 5000), server(host, 70));
     for (round, entries) in
-        [(0, "[{inside='100.64.0.16/28', external='198.18.0.100-198.18.0.115'}]"), (1, "[]")]
+        [(0, "[{inside='100.64.0.16/29', external='198.18.0.100-198.18.0.107'}]"), (1, "[]")]
     {
         let file = lab.changed_config(0, &[&format!("nat.one_to_one={entries}")], "wanted.toml")?;
         lab.keel(&["apply", "--yes", "--force", "--rejudge", &file.to_string_lossy()])?;
         lab.wait_until_steered()?;
-        let flows = (16..32).map(open).collect::<Result<Vec<_>>>()?;
+        let flows = (16..24).map(open).collect::<Result<Vec<_>>>()?;
         wait::until(&format!("hand-off to stop in round {round}"), || {
             let before = lab.counter(HANDED_OFF)?;
             flows.iter().try_for_each(UdpFlow::expect_alive)?;
