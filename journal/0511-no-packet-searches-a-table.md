@@ -37,8 +37,20 @@ Searches that only improve a choice leave half of that to those that need it. Th
 
 ## What it costs
 - 4 more bytes a slot: 86 for 82. Outside the table, about 150 bytes for each subscriber and protocol that has sleepers.
-- Each copy links a connection as it closes and unlinks it as its port is freed, and the same for each flow that shares a port. Each takes a few stores, two of which may miss the cache.
+- Each copy links a connection as it closes and unlinks it as its port is freed, and the same for each flow that shares a port. With shared mappings that was not measured.
+- Instructions on VXLAN, beside 0.3.0's record, with the other fixes of 0.4.0 up to then: the average packet +1.1%, a new flow +0.5 to +1.1%, a close by FIN +5.2%, by RST +4.6%, and expiry +5.5%. A live flow's packet is within 0.6%.
 - A worker frees about 3,000 blocks of 64 sleepers a second. A burst of more new homes than that has to try again.
 
+## Results
+One run each, on the `quick` programs.
+
+| | Before | After |
+|---|---|---|
+| Live flows' packets that are lost for a timeout after a kill, with full tables | Up to 65% in a second | 0 |
+| The same while 2,048 homes that are out of ports send 2,500 SYNs a second | 49 to 71% | 0 |
+| Callers of live ports that are dropped, in shards of a million sleepers | Up to three in four | 0 of 3,120 |
+
 ## Left
+The bench has no workload of this kind yet, and `make count` does not check the bound. The tests of `bounded` have up to 128,000 flows.
+
 A sleeper is still looked at every 5 s, so expiry has 200,000 looks a second for each million. They are paced with the other alarms, and no verdict depends on them any more.

@@ -3,7 +3,7 @@
 //! Sleepers count against no quota of flows. But they hold records, ports, blocks and their subscribers' entries, and give up only
 //! what is needed. Those that were live longest go first, since a flow that has had packets during a fault has more likely ended.
 //!
-//! A search reads the sleepers of one subscriber at a time. It [declines](State::decline) those that are of no use, so that no later
+//! A search reads the sleepers of one subscriber at a time. It [declines](keel_state::Transaction::decline) those that are of no use, so that no later
 //! search reads them again before anything has changed, and it finds at once that none is left.
 
 use std::collections::BTreeMap;
