@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use keel_etcd::Contents;
-use keel_state::{Format, Member};
+use keel_state::{Format, Member, Since};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
@@ -33,6 +33,9 @@ struct Note {
     etcd_id: u64,
     revision: i64,
     format: Option<Format>,
+    /// The longest that a port may then have had to rest. An etcd that is restored may have a policy with less.
+    #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
+    rest_ms: u64,
 }
 
 /// What a note has in every format.
@@ -152,6 +155,11 @@ pub(crate) fn seen(path: &Path) -> Option<Seen> {
     read(path).map(|Note { etcd_id, revision, .. }| Seen { etcd_id, revision })
 }
 
+/// The longest that a port of this node's last run may have to rest. Ask before [`keep_noting`].
+pub(crate) fn rest(node: &Node) -> Duration {
+    Duration::from_millis(read(&node.last_run_file).map_or(0, |note| note.rest_ms))
+}
+
 /// For how long the `last` run of this node has provably been over.
 pub(crate) fn downtime(node: &Node, last: Member, etcd_id: u64) -> Duration {
     let Some(note) = read(&node.last_run_file) else { return Duration::ZERO };
@@ -170,6 +178,7 @@ pub(crate) fn keep_noting(
     run: Member,
     stored: &Contents,
     formats: FormatsInUse,
+    rest_in_force: impl Fn() -> Duration + Send + 'static,
 ) -> Result<SeenRevision> {
     let (node, seen, &Contents { mut etcd_id, mut revision, .. }) =
         (node.clone(), SeenRevision::default(), stored);
@@ -178,9 +187,14 @@ pub(crate) fn keep_noting(
     spawn("last-run", move || {
         let (path, mut has_complained) = (&node.last_run_file, false);
         let earlier = stamped_format(path).unwrap_or(Format::FIRST);
+        let mut rests_until = crate::now() + rest(&node);
         loop {
+            let now = crate::now();
+            rests_until = rests_until.max(now + rest_in_force());
+            let rest_ms = rests_until.since(now).as_millis() as u64;
             let format = Some(earlier.join(formats.get().newest));
-            if let Err(error) = write(path, &Note { run, at: Reading::now(&node), etcd_id, revision, format })
+            if let Err(error) =
+                write(path, &Note { run, at: Reading::now(&node), etcd_id, revision, format, rest_ms })
             {
                 // It would say that the node has stopped.
                 _ = fs::remove_file(path);
@@ -216,7 +230,7 @@ mod tests {
     }
 
     fn downtime_s(then: Reading, now: Reading) -> u64 {
-        Note { run: member(0), at: then, etcd_id: 1, revision: 1, format: None }
+        Note { run: member(0), at: then, etcd_id: 1, revision: 1, format: None, rest_ms: 0 }
             .downtime(member(0), &now)
             .as_secs()
     }
@@ -239,6 +253,7 @@ mod tests {
             etcd_id: 1,
             revision: 1,
             format: None,
+            rest_ms: 0,
         };
         let counted_s = |now| note.downtime_in(1, member(0), &now, false).as_secs();
         assert_eq!(counted_s(reading(1000 + 60 + 600, Some(0), "b", 30)), 30);
@@ -258,8 +273,14 @@ mod tests {
     #[test]
     fn others_can_read_a_runs_note() {
         let path = std::env::temp_dir().join(format!("keel-last-run-{}", std::process::id()));
-        let note =
-            Note { run: member(0), at: reading(1000, None, "a", 9), etcd_id: 1, revision: 7, format: None };
+        let note = Note {
+            run: member(0),
+            at: reading(1000, None, "a", 9),
+            etcd_id: 1,
+            revision: 7,
+            format: None,
+            rest_ms: 0,
+        };
         write(&path, &note).unwrap();
         assert_eq!(seen(&path), Some(Seen { etcd_id: 1, revision: 7 }));
         fs::remove_file(path).unwrap();
@@ -284,6 +305,7 @@ mod tests {
             etcd_id: 1,
             revision: 1,
             format: None,
+            rest_ms: 0,
         };
         let downtime_s =
             |etcd_id| note.downtime_in(etcd_id, member(0), &reading(1100, Some(0), "b", 60), true).as_secs();
@@ -298,6 +320,7 @@ mod tests {
             etcd_id: 1,
             revision: 1,
             format: None,
+            rest_ms: 0,
         };
         let later = Member { incarnation: member(0).incarnation + 1, ..member(0) };
         assert_eq!(note.downtime(later, &reading(9000, Some(0), "b", 60)), Duration::ZERO);

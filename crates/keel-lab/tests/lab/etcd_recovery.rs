@@ -50,6 +50,28 @@ fn a_restore_loses_no_flow_and_a_later_blackout_takes_one_command() -> Result<()
 }
 
 #[test]
+fn a_snapshot_from_before_the_rest_was_raised_cuts_no_rest_short() -> Result<()> {
+    let lab = TestLab::up(3, &[SHORT_REST])?;
+    let cluster = lab.cluster();
+    cluster.snapshot_etcd()?;
+    let raised = lab.changed_config(0, &["nat.port_rest_s=600"], "new.toml")?;
+    lab.keel(&["apply", "--yes", &raised.display().to_string()])?;
+    // A node writes its note once a second.
+    wait::sleep(std::time::Duration::from_secs(3))?;
+    Daemon::signal_all(&[0, 1, 2].map(|node| cluster.node_daemon(node)), Signal::SIGKILL)?;
+    restore_as_the_page_says(cluster)?;
+    wait::until("the map to be restored", || lab.keel(&["restore-map", "--off=n0", "--off=n1", "--off=n2"]))?;
+    (0..3).try_for_each(|node| cluster.start_stopped(node))?;
+    let entry = wait::until("a shard to start afresh", || {
+        let entry: keel_state::Entry = serde_json::from_str(&cluster.get_from_etcd("shards/0")?)?;
+        anyhow::ensure!(entry.losses > 0, "it has not");
+        Ok(entry)
+    })?;
+    assert!(entry.opens_at_ms > 500_000, "{entry:?}");
+    Ok(())
+}
+
+#[test]
 fn a_snapshot_from_before_the_key_was_replaced_lets_the_nodes_in() -> Result<()> {
     let lab = TestLab::up(3, &[SHORT_REST])?;
     let cluster = lab.cluster();

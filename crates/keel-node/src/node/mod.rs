@@ -146,7 +146,9 @@ async fn serve(mut config: Config, function: Parts) -> Result<()> {
     let (me, stored) = join::register(&config, &etcd).await?;
     info!(name = me.name, id = %me.member.node, workers = me.workers, "registered with cluster {:?}", config.cluster.name);
     let formats = FormatsInUse::new(stored.formats.unwrap_or(Formats::only(me.formats.oldest)));
-    let seen = last_run::keep_noting(&config.node, me.member, &stored, formats.clone())?;
+    let (earlier_rest, noted) = (last_run::rest(&config.node), plan.clone());
+    let seen =
+        last_run::keep_noting(&config.node, me.member, &stored, formats.clone(), move || noted.get().rest())?;
     let spares =
         Spares::start(&config, function.tables, founding::wait_for_nodes(&config, &etcd, stored).await)?;
 
@@ -237,6 +239,7 @@ async fn serve(mut config: Config, function: Parts) -> Result<()> {
         layouts,
         extension,
         formats,
+        earlier_rest,
         main_thread: MainThread::watch(crate::now(), config.control_settings().stall()),
     };
     let control_thread = ControlThread::new(&config, &me, neighbours, ends);

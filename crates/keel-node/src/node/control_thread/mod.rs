@@ -86,6 +86,8 @@ pub(super) struct Ends {
     pub extension: Arc<dyn Extension>,
     pub main_thread: MainThread,
     pub formats: FormatsInUse,
+    /// That of the ports of the node's last run.
+    pub earlier_rest: Duration,
 }
 
 pub(super) struct ControlThread {
@@ -114,6 +116,7 @@ impl ControlThread {
         let (settings, now) = (config.control_settings(), crate::now());
         let mut control = Control::new(me, settings, now);
         control.handle_formats(ends.formats.get());
+        [ends.earlier_rest, settings.rest].into_iter().for_each(|rest| control.set_rest(now, rest));
         control.handle_capacity(now, config.plan.policy().version, config.copies(), config.plan.table_size());
         if config.plan.is_steered() {
             control.set_steered();
