@@ -91,7 +91,7 @@ impl FlowRequest {
                 Reply::Compared(Comparison {
                     is_sending: store.is_sending().load(Ordering::Relaxed),
                     keep_s: store.keep().as_secs(),
-                    copies: names.into_iter().map(|name| store.get(name).map(holding)).collect(),
+                    copies: names.into_iter().map(|name| store.get_or_given_up(name).map(holding)).collect(),
                 })
             }
             Self::List(times) => {

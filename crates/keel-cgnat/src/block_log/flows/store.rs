@@ -53,6 +53,8 @@ struct State {
     segments: BTreeMap<Name, Segment>,
     /// The records of those that are not on the disk.
     memory: BTreeMap<Name, Vec<u8>>,
+    /// Those that this run has deleted for their room, until they would have expired.
+    given_up: BTreeMap<Name, Segment>,
 }
 
 /// A segment, and an offset in it.
@@ -177,7 +179,7 @@ impl FlowStore {
     }
 
     fn add_in_memory(&self, name: Name, header: Header, records: &[u8]) -> bool {
-        let State { segments, memory } = &mut *self.state();
+        let State { segments, memory, .. } = &mut *self.state();
         let Some((segment, bytes)) = segments.get_mut(&name).zip(memory.get_mut(&name)) else { return false };
         bytes.extend(records);
         segment.header.add_times(header.times_ms);
@@ -284,7 +286,7 @@ impl FlowStore {
                 Some(records) => self.write_file((name, 0), header, records),
                 None => self.save_header(name, header),
             };
-            let State { segments, memory } = &mut *self.state();
+            let State { segments, memory, .. } = &mut *self.state();
             // It may have grown meanwhile.
             if let Some(now) = segments.get_mut(&name).filter(|_| saved.is_ok())
                 && memory.get(&name).map(Vec::len) == len
@@ -312,6 +314,7 @@ impl FlowStore {
                 && calendar_ms.saturating_sub(it.header.times_ms[1]) >= 1000 * keep_s;
             is_old && it.undelivered() == 0 || !it.is_on_disk && !it.is_in_doubt()
         };
+        self.state().given_up.retain(|_, it| !is_over(it));
         let outcomes =
             Vec::from_iter(self.select(is_over).into_iter().map(|(name, _)| self.delete(name, is_over)));
         if self.state().segments.values().any(|it| it.is_on_disk) {
@@ -329,7 +332,9 @@ impl FlowStore {
     pub(super) fn make_room(&self, is_short: impl Fn() -> bool) -> Result<bool> {
         let (is_spare, mut has_deleted) = (|it: &Segment| it.is_on_disk && !it.is_in_doubt(), false);
         while let Some(name) = self.first(is_spare).filter(|_| is_short()) {
+            let segment = self.get(name);
             self.delete(name, is_spare)?;
+            self.state().given_up.extend(segment.map(|it| (name, it)));
             has_deleted = true;
         }
         Ok(has_deleted)
@@ -361,6 +366,12 @@ impl FlowStore {
 
     pub(super) fn get(&self, name: Name) -> Option<Segment> {
         self.state().segments.get(&name).cloned()
+    }
+
+    /// The same, or what it was when it was deleted for its room. A twin that knew of that would only send it again.
+    pub(super) fn get_or_given_up(&self, name: Name) -> Option<Segment> {
+        let state = self.state();
+        state.segments.get(&name).or(state.given_up.get(&name)).cloned()
     }
 
     fn first(&self, is_wanted: impl Fn(&Segment) -> bool) -> Option<Name> {

@@ -358,6 +358,23 @@ async fn a_disk_that_loses_its_segments_while_its_node_runs_is_refilled() {
 }
 
 #[tokio::test]
+async fn a_disk_is_not_refilled_with_what_it_has_deleted_for_room() {
+    let mut cluster = Cluster::new("...").await;
+    cluster.report(2, 0..5).await;
+    for node in [0, 2] {
+        let store = cluster.log(node).store;
+        store.update(store.select(|_| true)[0].0, |it| {
+            it.header.cursor = segment::Cursor { delivered: it.len, read: it.len }
+        });
+    }
+    cluster.tend(2).await;
+    assert!(cluster.log(0).store.make_room(|| true).unwrap());
+    cluster.log(2).twins().compare(&cluster.contacts(2), true).await;
+    cluster.tend(2).await;
+    assert_eq!(cluster.counts(), [0, 0, 5]);
+}
+
+#[tokio::test]
 async fn a_new_collector_gets_a_segment_that_began_before_its_first_hour_and_went_on_into_that() {
     use crate::block_log::cursor::{Source, this_hour};
     let (cluster, start_ms) = (Cluster::new(".").await, this_hour() * 3_600_000);
