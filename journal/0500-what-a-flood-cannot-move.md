@@ -11,11 +11,14 @@ With three nodes and 700,000 packets a second in one shard, each owner in turn w
 | What it is offered, beside what its peers are | No, for the same reason |
 | A fixed piece of work, timed on every node | It would also see a throttled clock. It needs a field in the heartbeat, and a calibration for unlike servers. Not built |
 | CPU time, against the length of the stretch | No. A worker under bursts sleeps between them by choice |
-| CPU time, against the time in which it had work | Chosen, at a half. That time is the longest of its rounds, of its input's waiting, and of its rings' overflowing |
+| CPU time, against the time in which it had work | Chosen, at two thirds. That time is the longest of its rounds, of its input's waiting, and of its rings' overflowing |
 
 None of the others was built, so they have no numbers.
 
 The comparison with the peers stays as a second condition. On a host that is crowded for all nodes alike, the flooded one is the first to lack a CPU, and its peers would do no better.
+
+## A wrong guess
+The first threshold was a half, to leave room for the kernel's own work on a flood. But one busy process on the worker's CPU leaves it just half, and [such a node stayed](bugs/edge-node-that-shares-its-cpu-never-stands-aside.md).
 
 ## Measured
 The same flood for 25 s: no failover, and no node without shards.

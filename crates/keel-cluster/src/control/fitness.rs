@@ -26,7 +26,7 @@ const MUCH_DROPPED: f64 = 0.1;
 const OFTEN_LATE: f64 = 0.25;
 /// A failing worker is starved if it had a CPU for less than this share of the time in which it had work. If not, it is flooded, and so
 /// would its peers be. No count of packets can tell that: a flood makes the owner's dearer than those that its peers only hand off.
-const STARVED: f64 = 0.5;
+const STARVED: f64 = SLOW;
 /// A starved worker is slow if it gets through less than this share of what its peers' would. Their machines may be just as crowded.
 const SLOW: f64 = 2.0 / 3.0;
 /// After a failover, a survivor's time goes to copies for a while.

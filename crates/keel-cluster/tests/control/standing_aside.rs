@@ -194,6 +194,14 @@ fn nobody_is_replaced_while_most_are_slow_or_for_a_flood_or_a_peers_fault() {
 }
 
 #[test]
+fn a_node_goes_if_one_busy_process_takes_half_of_its_cpu() {
+    let mut it = Loaded::new(4);
+    it.loads = vec![Load { offered: 700, ..WELL }; 4];
+    it.loads[2] = Load { offered: 700, capacity: 510, cpu: 0.51 };
+    assert!(it.time_until(|it| it.is_out(2)) <= 2000);
+}
+
+#[test]
 fn the_owner_of_a_flooded_shard_stays_however_cheap_its_peers_hand_offs_are() {
     for nodes in [3, 12] {
         let mut it = Loaded::new(nodes);
