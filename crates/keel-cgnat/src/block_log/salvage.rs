@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use keel_cluster::Registration;
@@ -33,6 +34,11 @@ pub(crate) struct Salvage<'a> {
     pub credentials: &'a Credentials,
 }
 
+/// Whether it is a file of the log with a further suffix, such as `.gz`.
+fn is_packed(path: &Path) -> bool {
+    path.with_extension("").extension().is_some_and(|it| it == "jsonl" || it == "flows")
+}
+
 impl Salvage<'_> {
     /// Succeeds once every sound line of the folder is on two other disks, unless `log.keep_days` is over for it. Returns how many
     /// were on none.
@@ -58,11 +64,10 @@ impl Salvage<'_> {
         }
         let folders = fs::read_dir(root).with_context(|| format!("cannot read {}", root.display()))?;
         for folder in folders.flatten().filter_map(|it| fs::read_dir(it.path()).ok()) {
-            let packed =
-                folder.flatten().map(|it| it.path()).find(|it| it.extension().is_some_and(|it| it == "gz"));
+            let packed = folder.flatten().map(|it| it.path()).find(|it| is_packed(it));
             ensure!(
                 packed.is_none(),
-                "{} is compressed; run `gzip -dr` on the folder first",
+                "{} is compressed; unpack the folder's files first",
                 packed.unwrap_or_default().display()
             );
         }

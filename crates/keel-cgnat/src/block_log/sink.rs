@@ -32,7 +32,7 @@ pub(crate) trait Host: Clone + Send + 'static {
     /// The newest plan.
     fn plan(&self) -> Arc<Plan>;
 
-    /// Whether events that wait for the collector are to go to the disks, since a shard needs their room.
+    /// Whether events that wait for the collector are to go to the disks, since a shard needs their room, or is about to end.
     async fn needs_room(&self) -> bool;
 
     /// Events of other times are to go to the disks in any case. Later ones are from before the calendar was set back.

@@ -81,12 +81,13 @@ impl Tail {
     /// Runs for good. It connects only once there is something to send.
     pub fn run(&self, connect: impl Fn() -> Result<Connection>) {
         let mut read = loop {
-            // A disk that fails has a warning of its own.
             match self.source.cursor(self.first_hours) {
                 Ok(cursor) => break cursor,
-                Err(_) => sleep(LOOK_EVERY),
+                Err(error) => self.note(Err(error)),
             }
+            sleep(LOOK_EVERY);
         };
+        self.note(Ok(()));
         loop {
             match self.source.unsent(&read, read.from_hour).map(|unsent| unsent.first().map(|it| it.0)) {
                 // A disk that fails has a warning of its own.

@@ -1,5 +1,6 @@
 //! Finishes the logs before the whole cluster stops. No node will be left to report the events that wait in the shards.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use keel_functions::{Layout, Middlebox};
@@ -18,6 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// `None` if some event may not have reached every sink.
 pub(super) async fn finish<L: Layout>(host: &LogHost<L>) -> Option<()> {
+    host.is_finishing.store(true, Ordering::Relaxed);
     for worker in 0..host.node.workers() {
         host.node
             .ask_worker::<Middlebox<L>, _>(worker, |engine, _| engine.function_mut().stop_opening())

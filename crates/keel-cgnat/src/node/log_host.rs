@@ -2,6 +2,7 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use keel_cluster::Registration;
@@ -22,6 +23,8 @@ const DEFER_FROM: f64 = 0.25;
 pub(super) struct LogHost<L> {
     pub node: Handle,
     pub me: Registration,
+    /// Set once the node is about to exit with its shards.
+    pub is_finishing: Arc<AtomicBool>,
     pub layout: PhantomData<L>,
 }
 
@@ -94,7 +97,8 @@ impl<L: Layout> Host for LogHost<L> {
 
     async fn needs_room(&self) -> bool {
         let shards = questions::usage::<L>(&self.node).await.unwrap_or_default().0;
-        shards.iter().any(|(usage, _)| usage.backlog >= DEFER_FROM)
+        self.is_finishing.load(Ordering::Relaxed)
+            || shards.iter().any(|(usage, _)| usage.backlog >= DEFER_FROM)
     }
 
     async fn contacts(&self) -> Option<Contacts> {

@@ -76,7 +76,12 @@ pub fn start_extension<L: Layout>(
 ) -> Result<Arc<dyn Extension>> {
     let (config, host) = (
         Config::of(config.clone()),
-        LogHost::<L> { node: node.clone(), me: me.clone(), layout: PhantomData },
+        LogHost::<L> {
+            node: node.clone(),
+            me: me.clone(),
+            is_finishing: Arc::default(),
+            layout: PhantomData,
+        },
     );
     let (log, log_troubles) = (Files::of(&config), Troubles::default());
     log.iter().try_for_each(Files::prepare)?;

@@ -180,6 +180,19 @@ fn expect_a_stop_to_log_the_last_ports(before: fn(&TestLab) -> Result<()>) -> Re
 }
 
 #[test]
+fn a_stop_puts_on_disk_all_that_a_dead_collector_is_owed() -> Result<()> {
+    let lab = TestLab::of(&spec(3, &["log.directory=blocks", "log.collector=192.0.2.1:4739"])?)?;
+    let (forger, (stop, stopped)) = (Forger::new(&lab.host(Side::Inside))?, mpsc::channel());
+    let churn = thread::spawn(move || churn(&forger, &stopped));
+    wait::sleep(PHASE)?;
+    Daemon::signal_all(&[0, 1, 2].map(|node| lab.cluster().node_daemon(node)), Signal::SIGTERM)?;
+    let finished = (0..3).try_for_each(|node| lab.expect_logged(node, "the whole cluster is stopping\n"));
+    drop(stop);
+    churn.join().expect("sending does not panic")?;
+    finished
+}
+
+#[test]
 fn a_full_backlog_refuses_only_new_blocks_until_the_disks_are_back() -> Result<()> {
     // One address makes one shard, so four subscribers fill the backlog.
     let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;
