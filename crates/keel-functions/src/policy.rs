@@ -300,7 +300,7 @@ impl Policy {
         self
     }
 
-    /// The same for a cluster that was founded with this [`Placement::dealt_for_ipv6`].
+    /// The same for a cluster that was founded with this `nat.placement.dealt_for_ipv6`.
     pub fn dealt_for_ipv6(mut self, value: Option<bool>) -> Self {
         self.nat.dealt_for_ipv6 = value.filter(|&it| self.nat.lanes && it != self.ipv6.is_some());
         self

@@ -194,7 +194,11 @@ pub struct FileStanding {
     /// Whether it has another policy now.
     pub differs: bool,
     /// Whether it has the same, but would found a cluster that has some of that in other shards.
-    #[serde(default)]
+    #[serde(
+        default,
+        skip_serializing_if = "keel_state::Since::<17>::omits",
+        deserialize_with = "keel_state::Since::<17>::read"
+    )]
     pub is_placed_otherwise: bool,
     /// What the function calls the contents of a policy.
     pub policy_words: String,
