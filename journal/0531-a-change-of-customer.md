@@ -34,6 +34,15 @@ The exact fact is when a flow was opened. It needs about 22 bits, and a TCP flow
 
 So a prompt message ends what was *opened* before a time, and may wait for as long as it must. If the shard has changed owners and the message has waited over two seconds, it goes by silence, as a late one does.
 
+## What it gained
+
+Three nodes with 1.7 million idle flows each, on four CPUs, in the `quick` profile. Each row is one run.
+
+| Changes a second | Fault | Median answer | Slowest | Next customers that lost a flow |
+|---|---|---|---|---|
+| 20 | None | 0.03 s | 0.1 s | 0 of 300 |
+| 200 | A node that takes no RADIUS is killed, with a failure timeout of 200 ms | 0.03 s | 0.3 s, and 99% within 0.05 s | 0 of 1,600 |
+
 ## What is left
 
 `former_timeouts` stays. A late message must spare a flow that the subscriber has used since, as the manual promises, and only the deadline says that. It must also work on an owner that is newer than the change.
