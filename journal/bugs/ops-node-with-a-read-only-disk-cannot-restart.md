@@ -1,0 +1,14 @@
+# A node with a broken log disk cannot restart
+
+**Open.**
+
+**Found by** an independent test of the operator's tools. A node that serves well with a broken log disk cannot start again, so one restart leaves the cluster a node short.
+
+**How it shows.** One fault. The file system of n2's log becomes read-only, as ext4 does after an error. The node goes on serving, and is then restarted, as for an upgrade or a new key.
+
+- Expected: It starts, warns, and has two other nodes keep its events, as it did before the restart and does with a full disk.
+- Got: It exits with "name a folder that the node's user can make and write to", each time that it is started. The same happens with I/O errors. With a hung disk it hangs, and logs nothing.
+
+**Cause**, by reading. `check_resources` in keel-node/src/config/machine.rs runs `check_machine` (keel-cgnat/src/plan/requirements.rs) at each start, and `try_to_write_in` excuses only `StorageFull`. `Files::prepare` (block_log/files.rs) would fail or hang next, after the registration.
+
+**Test.** `ops-node-with-a-read-only-disk-cannot-restart`, which is expected to fail, in `open-bugs/cases`.
