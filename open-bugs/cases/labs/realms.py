@@ -77,6 +77,12 @@ class Lab:
     def status(self):
         return json.loads(self.keel("status", "--json").stdout)
 
+    def counters(self):
+        total = collections.Counter()
+        for node in self.status()["nodes"]:
+            total.update(node.get("counters") or {})
+        return total
+
     def apply(self, changes, *options):
         """Changes such keys of the policy in force as `flows.max`."""
         text = self.keel("policy", "show").stdout
@@ -334,3 +340,8 @@ class Flow:
                 return False
             self.next[side] += flags & FIN
         return True
+
+
+def after(seconds, story):
+    yield seconds
+    return (yield from story)
