@@ -1,14 +1,13 @@
-# A half-empty address ends dormant connections
+# Connections that are owed an outage's time give way on a half-empty address
 
-**Open.**
+**Mended.** It was in no release.
 
-**Found by** an independent test of the latest fixes. Dormant connections are ended for ports although nearly half of their address is free. Release 0.3.0 keeps them all.
+**Found by** an independent test of [the fix for full pools](full-dormant-flows-use-up-the-pool.md). With 30 of 64 blocks free, each SYN that was sent into a router's outage ended one of its home's connections.
 
-**How it shows.** 34 homes fill one block each of an address's 64. The outside router is lost for 5 s, and their connections pass their timeout in that time. Ten homes try new connections into the outage.
+**Cause.** A home's sleepers gave up a port before it got a further block, even those that were live when the fault began.
 
-- Expected: Those homes get further blocks, of which 30 are free, and all 272 connections go on afterwards.
-- Got: Every new SYN ends one connection, though that was owed the outage's time. 80 are reset. Control: 16 homes, so that less than half of the address is ever taken.
+**Fix.** Those give way only to a flow that would otherwise be refused.
 
-**Cause**, by reading. keel-functions middlebox/giving_way.rs, `port_before_block`, takes any sleeper's port once half of an address's blocks are taken. It also takes those that are `Owed`, and those of a home that has but one block.
+**Test.** `sleep::but_no_flow_that_is_owed_the_time_of_an_outage_gives_way_while_a_block_is_free`.
 
-**Test.** `sleep-half-empty-address-ends-dormant-connections`, which is expected to fail, in `open-bugs/cases`.
+**Cost.** None.

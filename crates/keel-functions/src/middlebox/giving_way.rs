@@ -39,6 +39,8 @@ enum Need {
     Entry,
     /// One in the blocks of the sleepers with this [`key`].
     Port(u128),
+    /// The same, for a flow that could have another block. So no flow gives way that is owed the time of a fault.
+    SparePort(u128),
     /// So many more free blocks. That is more than one for a subscriber that the address's reserve is kept from.
     BlocksOn(Ipv4Addr, usize),
     BlockIn(PoolId),
@@ -201,7 +203,7 @@ impl<L: Layout> Middlebox<L> {
         let address = occupancy.address_at(self.plan.nat.as_ref()?, holding.address());
         mapping::of(state, protocol, inside)
             .is_none()
-            .then(|| Need::Port(key(address, subscriber, of_port as u8)))
+            .then(|| Need::SparePort(key(address, subscriber, of_port as u8)))
     }
 
     /// What would help a flow that was refused for this `reason`, the least first.
@@ -256,7 +258,7 @@ impl<L: Layout> Middlebox<L> {
         let now = state.worker_time();
         let for_holders = if self.effort.has_any(now) { MOST } else { 0 };
         let mut chosen = match need {
-            Need::Port(key) => self.search_own(state, key, spared),
+            Need::Port(key) | Need::SparePort(key) => self.search_own(state, need, key, spared),
             Need::Record => self.search(state, need, (0, 0..=!0), self.effort.reach(now, MOST), spared),
             Need::Entry => self.search(state, need, (1, 0..=!0), for_holders, spared),
             Need::BlocksOn(address, 1) => {
@@ -276,11 +278,17 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// For a port among the sleepers with one `key`. If it finds none, the next search reads others.
-    fn search_own(&self, state: &mut State<'_, L>, key: u128, spared: Option<Slot>) -> Vec<Choice> {
+    fn search_own(
+        &self,
+        state: &mut State<'_, L>,
+        need: Need,
+        key: u128,
+        spared: Option<Slot>,
+    ) -> Vec<Choice> {
         let reach = self.effort.reach(state.worker_time(), MOST);
         let sleepers = self.read_sleepers(state, key..=key, reach);
         let last = sleepers.get(reach - 1).map(|&(slot, _)| slot);
-        let chosen = self.choose(state, Need::Port(key), sleepers, spared);
+        let chosen = self.choose(state, need, sleepers, spared);
         last.filter(|_| chosen.is_empty()).inspect(|&slot| state.turn_list_to(slot));
         chosen
     }
@@ -355,14 +363,14 @@ impl<L: Layout> Middlebox<L> {
         let are_together = |one: &Sleeper<'_, L>, other: &Sleeper<'_, L>| match need {
             Need::Record => false,
             Need::Entry => true,
-            Need::Port(_) => have_one_port(one, other),
+            Need::Port(_) | Need::SparePort(_) => have_one_port(one, other),
             Need::BlocksOn(..) | Need::BlockIn(_) => {
                 self.plan.block_around(port_of(one).0) == self.plan.block_around(port_of(other).0)
             }
         };
-        let may_end = |&(slot, flow): &Sleeper<'_, L>| {
-            spared != Some(slot) && state.vitality(self, flow) != Vitality::Live
-        };
+        let stays_from = if matches!(need, Need::SparePort(_)) { Vitality::Owed } else { Vitality::Live };
+        let may_end =
+            |&(slot, flow): &Sleeper<'_, L>| spared != Some(slot) && state.vitality(self, flow) < stays_from;
         let frees_ports = |group: &[Sleeper<'_, L>]| {
             let frees = |on_port: &[Sleeper<'_, L>]| {
                 let known = (!may_lack_some).then_some(on_port.len() as u64);
@@ -387,7 +395,7 @@ impl<L: Layout> Middlebox<L> {
                 && match need {
                     Need::Record if group[0].1.shares_port() => may_end(&group[0]),
                     Need::BlocksOn(..) | Need::BlockIn(_) => is_whole_block(group) && frees_ports(group),
-                    Need::Record | Need::Entry | Need::Port(_) => frees_ports(group),
+                    Need::Record | Need::Entry | Need::Port(_) | Need::SparePort(_) => frees_ports(group),
                 };
             if helps {
                 choices.push((idle_ms, group.iter().map(|&(slot, _)| slot).collect()));

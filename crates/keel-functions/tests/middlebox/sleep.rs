@@ -473,3 +473,16 @@ fn neighbours_give_way_to_a_greedy_subscriber_only_if_that_gets_it_a_block() {
         );
     }
 }
+
+#[test]
+fn but_no_flow_that_is_owed_the_time_of_an_outage_gives_way_while_a_block_is_free() {
+    let mut rig = Rig::new("nat.port_block = 16\nnat.first_port = 64512");
+    let ends = Vec::from_iter((0..40).flat_map(|home| (1..=16).map(move |port| subscriber(home, port))));
+    let externals = Vec::from_iter(ends.iter().map(|&it| rig.open(it).unwrap()));
+    rig.pair.set_cuts(&[Cut::of_side(Side::Outside)]);
+    (0..10).for_each(|_| rig.wait(60.0));
+    (0..10).for_each(|home| _ = rig.open(subscriber(home, 99)).unwrap());
+    rig.pair.set_cuts(&[]);
+    rig.wait(10.0);
+    assert_eq!(Vec::from_iter(externals.iter().map(|&it| rig.inbound(&udp(SERVER, it)).unwrap())), ends);
+}
