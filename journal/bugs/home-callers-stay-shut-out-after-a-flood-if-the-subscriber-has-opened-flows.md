@@ -1,14 +1,13 @@
-# Callers stay shut out after a flood
+# After a flood, callers stay shut out if the subscriber has opened flows
 
-**Open.**
+**Mended.** It was in no release.
 
-**Found by** an independent test of the latest fixes. After a flood at an open port, a caller is refused once for each flow that the subscriber has opened since, and so never gets in.
+**Found by** an independent test of [the fix for one-way flows](mix-one-refused-caller-ends-half-of-the-one-way-flows.md). With 40 flows of the home's own, a client was still refused after 20 s.
 
-**How it shows.** `flow_limit` is 400. 600 senders each send one datagram to a port that PCP has mapped, which fills the room for inbound flows. The home then opens 40 flows of its own, as in loading a page. A client calls its mapped TCP port for 20 s.
+**Cause.** One stray ended for each refusal. But the limit is on the subscriber's total, which its own flows had taken beyond that.
 
-- Expected: The client gets in within a few seconds.
-- Got: Every one of its SYNs is refused.
+**Fix.** As many more end as it is over the limit.
 
-**Cause**, by reading. `to_end` (keel-cgnat/src/node/floods/callers.rs) ends one stray for each refusal. But the limit is on the subscriber's total, which its own flows have taken over that limit, so one place is not enough. It takes as many refusals as the home has opened flows.
+**Test.** `more_end_for_the_flows_that_the_subscriber_has_opened_since_unless_that_makes_no_room`.
 
-**Test.** `home-callers-stay-shut-out-after-a-flood-if-the-subscriber-has-opened-flows`, which is expected to fail, in `open-bugs/cases`.
+**Cost.** None.

@@ -1,14 +1,13 @@
-# Slow BFD drops the callers of live ports
+# With slow BFD, invited callers of a busy port are dropped
 
-**Open.**
+**Mended.** It was in no release.
 
-**Found by** an independent test of the latest fixes. With slow BFD, callers that a live flow has invited are dropped, with no fault. Release 0.3.0 lets them all in.
+**Found by** an independent test of [the fix for slow BFD](core-slow-bfd-ends-flows-before-the-fault-is-seen.md). With no fault, 1,499 of 2,000 were.
 
-**How it shows.** The routers send BFD every 400 ms. One subscriber has live flows from one port to 2,000 peers, as a program for file sharing does. Within half a second each peer calls from another port. Another subscriber's pings expire meanwhile, as some flows always do.
+**Cause.** Expiry now waits for as long as BFD takes, but counted as behind after a fixed second. Each caller then had to search the port's flows.
 
-- Expected: All 2,000 get in.
-- Got: About three quarters are dropped as `drop_no_flow`. Control: the default `wire.bfd_min_rx_ms`.
+**Fix.** The two allow for BFD alike.
 
-**Cause**, by reading. Expiry now waits for `notice_ms`, which follows BFD, but `Transaction::is_expiry_behind` in keel-state still goes by `LATEST_MS`. Once BFD takes over 750 ms, expiry is always "behind". So `has_live_flow` in keel-functions middlebox/overdue.rs searches the port's list for each caller, uses up the worker's effort, and then refuses whoever is not among the first eight.
+**Test.** `overdue::slow_bfd_keeps_no_caller_out_of_a_busy_port`.
 
-**Test.** `sleep-slow-bfd-drops-callers-of-live-ports`, which is expected to fail, in `open-bugs/cases`.
+**Cost.** None.

@@ -102,6 +102,13 @@ impl<L: Layout> Middlebox<L> {
         state.vacancies().min(room.saturating_sub(used).max(1))
     }
 
+    /// By how many flows a subscriber is over the quota at which callers are refused. Its own flows can take it beyond that.
+    pub fn inbound_excess(&self, occupancy: &crate::Occupancy, subscriber: SubscriberId) -> u32 {
+        let live =
+            occupancy.own_flows_and_records(subscriber).0.live + occupancy.inbound().of(subscriber).live;
+        live.saturating_sub(Self::inbound_quota(self.plan.class_of(subscriber)))
+    }
+
     /// Behind a NAT the subscriber did not ask to be a server, so the outside gets less than it does itself.
     #[inline(always)]
     pub(super) fn inbound_quota(class: &ClassPlan) -> u32 {

@@ -153,3 +153,28 @@ fn a_live_port_lets_callers_in_however_many_other_records_wait_for_their_turn() 
         assert_eq!(network.emitted.len(), 1, "{filtering}, and others sleep: {do_others_sleep}");
     }
 }
+
+#[test]
+fn slow_bfd_keeps_no_caller_out_of_a_busy_port() {
+    let mut network =
+        network_with("nat.mapping = 'endpoint-independent'\n nat.filtering = 'address-dependent'");
+    network.engines[0].set_detection_time(Duration::from_secs(3));
+    network.inject(0, Side::Inside, &udp(subscriber(2, 7), SERVER));
+    network.settle();
+    network.advance(Duration::from_secs(200));
+    let peers = Vec::from_iter((0..2000).map(|n| std::net::Ipv4Addr::from_bits(0xc613_0000 + n)));
+    for &peer in &peers {
+        network.inject(0, Side::Inside, &udp(subscriber(1, 7), SocketAddrV4::new(peer, 5000)));
+        network.settle();
+    }
+    let (port, _) = ends(&network.emitted.pop().unwrap().2);
+    // The first flow's time is up, and it waits for word of a fault.
+    network.advance(Duration::from_secs(102));
+    network.finish_work();
+    network.emitted.clear();
+    for &peer in &peers {
+        network.inject(0, Side::Outside, &udp(SocketAddrV4::new(peer, 9), port));
+        network.settle();
+    }
+    assert_eq!(network.emitted.len(), peers.len());
+}

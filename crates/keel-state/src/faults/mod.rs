@@ -29,7 +29,7 @@ const FAST_DETECTION: Duration = Duration::from_millis(50);
 /// How often the copies are told. With the time that a takeover may take, it is well within the shortest outage.
 const TOLD_EVERY_MS: u32 = 250;
 /// How late a record may expire (rule 9).
-pub(crate) const LATEST_MS: u32 = 1000;
+const LATEST_MS: u32 = 1000;
 const KNOWN_MS: u32 = SHORTEST_OUTAGE.as_millis() as u32;
 
 /// What a record is still good for.
@@ -147,6 +147,12 @@ impl Faults {
     #[inline]
     pub fn notice_ms(&self) -> u32 {
         NOTICE_MS + self.slowness_ms
+    }
+
+    /// So long after its deadline a record may still wait for its turn.
+    #[inline]
+    pub fn latest_ms(&self) -> u32 {
+        LATEST_MS + self.slowness_ms
     }
 
     fn fault(&self, cut: Option<Cut>, streak: Streak) -> Fault {

@@ -49,7 +49,10 @@ async fn end_strays<L: Layout>(
         let occupancy = engine.store(shard)?.derived();
         refused
             .retain(|&subscriber, &mut per_s| per_s <= occupancy.inbound_flows_of(subscriber) as usize / 2);
-        (!refused.is_empty()).then_some(refused)
+        let with_excess = |(subscriber, per_s)| {
+            (subscriber, (per_s, engine.function().inbound_excess(occupancy, subscriber) as usize))
+        };
+        (!refused.is_empty()).then(|| BTreeMap::from_iter(refused.into_iter().map(with_excess)))
     };
     let refused = node.ask_worker(node.worker_of(shard), not_flooded).await??;
     let (plan, mut strays) = (within(&*node.plan()).clone(), BTreeMap::<_, Vec<_>>::new());
@@ -68,10 +71,13 @@ async fn end_strays<L: Layout>(
     walk::end(node, shard, &flows, Middlebox::end_if_silent).await
 }
 
-/// Those of a subscriber's `strays` that make room for so many `refused` callers: the ones with the least credence.
-fn to_end<C: Ord + Copy, F>(mut strays: Vec<(C, F)>, refused: usize) -> impl Iterator<Item = F> {
+/// Those of a subscriber's `strays` that make room for so many `refused` callers, beyond its `excess`: the ones with the least credence.
+fn to_end<C: Ord + Copy, F>(
+    mut strays: Vec<(C, F)>,
+    (refused, excess): (usize, usize),
+) -> impl Iterator<Item = F> {
     strays.sort_unstable_by_key(|&(credence, _)| credence);
-    let count = if refused <= strays.len() / 2 { refused } else { 0 };
+    let count = if refused <= strays.len() / 2 && excess < strays.len() { refused + excess } else { 0 };
     strays.into_iter().take(count).map(|(_, flow)| flow)
 }
 
@@ -82,7 +88,13 @@ mod tests {
     #[test]
     fn one_stray_ends_for_each_refused_caller_unless_they_are_a_flood() {
         let ended =
-            |refused| Vec::from_iter(to_end(Vec::from_iter((0..16).rev().map(|it| (it, it))), refused));
+            |refused| Vec::from_iter(to_end(Vec::from_iter((0..16).rev().map(|it| (it, it))), (refused, 0)));
         assert_eq!([1, 3, 9].map(ended), [vec![0], vec![0, 1, 2], vec![]]);
+    }
+
+    #[test]
+    fn more_end_for_the_flows_that_the_subscriber_has_opened_since_unless_that_makes_no_room() {
+        let ended = |excess| to_end(Vec::from_iter((0..16).map(|it| (it, it))), (1, excess)).count();
+        assert_eq!([5, 15, 16].map(ended), [6, 16, 0]);
     }
 }
