@@ -156,8 +156,9 @@ fn a_live_port_lets_callers_in_however_many_other_records_wait_for_their_turn() 
 
 #[test]
 fn slow_bfd_keeps_no_caller_out_of_a_busy_port() {
-    let mut network =
-        network_with("nat.mapping = 'endpoint-independent'\n nat.filtering = 'address-dependent'");
+    let mut network = network_with(
+        "nat.mapping = 'endpoint-independent'\n nat.filtering = 'address-dependent'\n subscribers.flow_limit = 10000",
+    );
     network.engines[0].set_detection_time(Duration::from_secs(3));
     network.inject(0, Side::Inside, &udp(subscriber(2, 7), SERVER));
     network.settle();
@@ -172,7 +173,7 @@ fn slow_bfd_keeps_no_caller_out_of_a_busy_port() {
     network.advance(Duration::from_secs(102));
     network.finish_work();
     network.emitted.clear();
-    for &peer in &peers {
+    for peer in (0..peers.len()).map(|n| peers[n * 777 % peers.len()]) {
         network.inject(0, Side::Outside, &udp(SocketAddrV4::new(peer, 9), port));
         network.settle();
     }

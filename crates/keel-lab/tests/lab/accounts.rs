@@ -248,7 +248,8 @@ fn sessions_outlast_the_moves_that_fixed_addresses_make_and_a_kill() -> Result<(
             "round {round}: {verdicts:#?}, {left_behind}"
         );
         lab.cluster().restart(victim)?;
-        lab.expect_no_warning()?;
+        // When they swap addresses, the ports that each has used on the other's are still held down.
+        lab.expect_only_warnings(|warning| round == 1 && warning.contains("wait for earlier flows"))?;
     }
     Ok(())
 }

@@ -229,7 +229,7 @@ impl TestLab {
         Ok(())
     }
 
-    fn expect_only_warnings(&self, is_expected: impl Fn(&String) -> bool) -> Result<()> {
+    pub fn expect_only_warnings(&self, is_expected: impl Fn(&String) -> bool) -> Result<()> {
         let is_calm = self.cluster().site().is_calm();
         wait::until("the warnings to end", || {
             let mut warnings = self.cluster().status()?.warnings;
