@@ -34,6 +34,14 @@ The exact fact is when a flow was opened. It needs about 22 bits, and a TCP flow
 
 So a prompt message ends what was *opened* before a time, and may wait for as long as it must. If the shard has changed owners and the message has waited over two seconds, it goes by silence, as a late one does.
 
+## Backups note the time too
+
+To leave the times to the owner was wrong. A message waits because a node has failed, so the times were missing just when they were needed, and two bugs came of it.
+The objection to the second option was a copy that catches up. But a batch says whether it was committed when it was sent. If not, its packets are still waiting, and the time of its sending is that of the opening.
+So a complete backup notes that time for such batches, and none for the others. To keep the account after every Stop was the simpler fix, but the next Start would then end the flows that its own customer had just opened.
+
+A copy that was filled or resized after a flow opened still does not know when. There a Stop that waited leaves a busy flow until the next prompt Start, and a Start that waited leaves it for as long as it is busy.
+
 ## What it gained
 
 Three nodes with 1.7 million idle flows each, on four CPUs, in the `quick` profile. Each row is one run.

@@ -1,14 +1,15 @@
-# The next customer at a block limit gets no port
+# The next customer at a block limit got no port
 
-**Open.**
+**Mended.**
 
-**Found by** an independent test of the latest fixes. The next customer can open no TCP connection for `nat.port_rest_s`, if the last one's closed connections had filled its `block_limit`.
+**Found by** an independent test of the latest fixes.
 
-**How it shows.** No fault. With `block_limit = 1`, Alice opens and cleanly closes 64 connections, and her session stops. Bob gets the address 3 s later, and opens 10.
+**How it showed.** With `block_limit = 1`, one customer's closed connections filled the block. The next could open none until those ports had rested.
 
-- Expected: All of Bob's open.
-- Got: None does, though the address has free blocks.
+**Cause.** The last customer's ports are set aside where the next cannot take them back, but their blocks counted against its limit.
 
-**Cause**, by reading. `put_away` (keel-functions/src/middlebox/handover.rs) sets Alice's ports aside, where `reclaim_port` cannot take them, but their blocks still count against the `block_limit` of the address, and so of Bob.
+**Fix.** The occupancy counts the ports that are set aside. The limit is higher by as many blocks as they would fill, and at most twice as high.
 
-**Test.** `acct-next-customer-at-a-block-limit-gets-no-port`, which is expected to fail, in `open-bugs/cases`.
+**Test.** `the_last_customers_ports_do_not_use_up_the_next_ones_block_limit`.
+
+**Cost.** An address can have twice its `block_limit` after a change of customer, and keeps a further block until its ports there are free. With a limit of 0 beside a deterministic range, it gets no further block, so the next customer still waits if the range is full.

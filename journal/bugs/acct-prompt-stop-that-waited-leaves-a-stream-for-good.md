@@ -1,14 +1,15 @@
-# A prompt Stop that waited leaves a stream for good
+# A prompt Stop that waited left a stream for good
 
-**Open.**
+**Mended.**
 
-**Found by** an independent test of the latest fixes. A prompt Stop that has waited for a paused node leaves the last customer's busy flow open, and the next customer's Start does too.
+**Found by** an independent test of the latest fixes.
 
-**How it shows.** A server streams to Alice. The node that owns her shard and takes the BNG's messages is paused for 6 s, and her Stop comes meanwhile. The BNG repeats it to that node every 3 s. Bob gets the address 4 s after the answer.
+**How it showed.** An owner was paused for 6 s with a Stop in its socket. A server went on streaming to the address after that Stop, and after the next customer's Start.
 
-- Expected: The stream ends with the answer to the Stop, or at the latest with that to Bob's Start.
-- Got: Both are answered, and Bob gets the stream for as long as its server sends.
+**Cause.** Only the owner that opened a flow knew when, so the new one went by silence, and spared the stream. The session was still stored as having left no flows, so the Start spared it too.
 
-**Cause**, by reading. `is_former` (keel-functions/src/middlebox/handover.rs) goes by silence for a flow that is older than its shard's owner, once the message has waited. But `Session::after` (session/mod.rs) has taken the Stop for one that ends everything, and stores the account as `NOBODY`. So the next Start ends only silent flows, where after a Stop that says it is late it ends the rest.
+**Fix.** A backup notes when flows open too, from the batches that are not yet committed. A copy that was filled later still has to go by silence. If that spares a flow, the handover says so, the session keeps its account, and the next prompt Start ends the rest. [The design](../0531-a-change-of-customer.md#backups-note-the-time-too) has what is left.
 
-**Test.** `acct-prompt-stop-that-waited-leaves-a-stream-for-good`, which is expected to fail, in `open-bugs/cases`.
+**Test.** `a_backup_that_takes_over_knows_whose_busy_flows_a_message_that_waited_ends` and `the_next_start_ends_what_a_stop_that_waited_could_not_place`.
+
+**Cost.** A backup makes a comparison for each batch. That has not been counted in instructions. No format changes.

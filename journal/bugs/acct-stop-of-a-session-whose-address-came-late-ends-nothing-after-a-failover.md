@@ -1,14 +1,15 @@
-# The Stop of a session whose address came late ends nothing after a failover
+# After a failover, the Stop of a session whose address came late ended nothing
 
-**Open.**
+**Mended.**
 
-**Found by** an independent test of the latest fixes. After a failover, the Stop of a session that was given its address late ends none of its flows.
+**Found by** an independent test of the latest fixes.
 
-**How it shows.** Alice's Stop is lost. Bob's session is an hour old when it is given her address. It is reported twice, and opens a flow. The owner of his shard is killed. Then come Bob's next update and his Stop.
+**How it showed.** A session was an hour old when it got an address whose last Stop was lost. Its shard failed over, and its own Stop then left all its flows.
 
-- Expected: The Stop ends the flow.
-- Got: It is answered, and the flow is open.
+**Cause.** Such a session may be a dead line, so its Stop ends only what was opened since its first message. A flow whose age the owner did not know was taken for one from before.
 
-**Cause**, by reading. The session stays contested for good, so its Stop ends only what was opened since `from_ms` (keel-functions/src/session/mod.rs), and `is_former` (middlebox/handover.rs) takes a flow that an earlier owner opened for one from before that.
+**Fix.** A backup knows the ages too. A copy that was filled after a flow opened spares it only if it has been silent since that first message.
 
-**Test.** `acct-stop-of-a-session-whose-address-came-late-ends-nothing-after-a-failover`, which is expected to fail, in `open-bugs/cases`.
+**Test.** `the_stop_of_a_session_whose_address_came_late_ends_its_flows_under_any_owner`.
+
+**Cost.** On such a copy, a dead line's update and Stop, with no message of the present customer's between them, end that customer's busy flows, as they did in 0.3.0.

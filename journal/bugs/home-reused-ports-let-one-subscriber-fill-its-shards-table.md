@@ -1,14 +1,15 @@
 # Reused ports let one subscriber fill its shard's table
 
-**Open.**
+**Mended.**
 
-**Found by** an independent test of the latest fixes. A subscriber that reuses the ports of its closed connections takes records without limit, and its neighbours' flows are refused.
+**Found by** an independent test of the latest fixes.
 
-**How it shows.** No fault. A subscriber with one block of 64 ports opens and cleanly closes connections, one at a time, to many servers' ports for some seconds, in a shard of 2,000 records. Then a neighbour in its shard opens 500 flows.
+**How it showed.** A subscriber with 64 ports opened and closed thousands of connections. It took a record for each, and a neighbour's flows were refused.
 
-- Expected: The first has about 64 records, and all the neighbour's flows open.
-- Got: It has one for each connection of the last minute, up to the table's reserve, and the neighbour is refused with `drop_table_full`.
+**Cause.** The records that remember a server's TIME-WAIT counted in no limit of the subscriber's.
 
-**Cause**, by reading. `keep_time_wait` (keel-functions/src/middlebox/reclaim.rs) adds a record for each reused port, which no quota counts.
+**Fix.** It has at most four for each of its other records, and none is made that would take it beyond `closed_limit`. To count them only in that limit would not do: by default it allows 16,384, whatever `block_limit` is. To refuse the connection instead would stop a subscriber that visits many different servers.
 
-**Test.** `home-reused-ports-let-one-subscriber-fill-its-shards-table`, which is expected to fail, in `open-bugs/cases`.
+**Test.** `what_is_remembered_of_reused_ports_stays_within_the_subscribers_limits`.
+
+**Cost.** Beyond that a port is reused without a record. So a subscriber that uses each port over five times in a minute can still meet a server's TIME-WAIT, as in 0.3.0.

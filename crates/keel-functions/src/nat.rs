@@ -50,7 +50,7 @@ impl PortChooser {
         let own_block = seat.block_with_room(nat, ports, subscriber, protocol);
         let block = match own_block {
             Some(block) => block,
-            None => self.draw_block(nat, occupancy, (subscriber.id(), seat), block_limit.into(), protocol)?,
+            None => self.draw_block(nat, occupancy, (subscriber.id(), seat), block_limit, protocol)?,
         };
         let port = ports.draw_port(seat.place, block, protocol, &mut self.random);
         Ok((SocketAddrV4::new(seat.address, port), own_block.is_none()))
@@ -77,7 +77,7 @@ impl PortChooser {
         nat: &NatPlan,
         occupancy: &Occupancy,
         (subscriber, seat): (SubscriberId, Seat<'_>),
-        block_limit: usize,
+        block_limit: u16,
         protocol: Protocol,
     ) -> Result<u16, DropReason> {
         let (ports, address) = (occupancy.ports(), (seat.place, seat.address));
@@ -87,7 +87,7 @@ impl PortChooser {
             let filled = occupancy.blocks_filled_by_forwards(nat, subscriber, address, protocol);
             it.blocks().saturating_sub(ports.blocks_with_room(it, protocol).chain(filled).count())
         });
-        if held >= block_limit {
+        if held >= occupancy.blocks_allowed(nat, block_limit, subscriber, protocol) {
             return Err(DropReason::Quota);
         }
         if held > 0 && !nat.block_reserve.admits(held, occupancy.free_blocks_on(nat, address)) {

@@ -39,6 +39,13 @@ struct Doubt {
     ends_with: Option<Seq>,
 }
 
+impl ShardTime {
+    #[inline]
+    pub(crate) fn at_age(age: Duration) -> Self {
+        Self(age.as_millis() as u32)
+    }
+}
+
 impl ShardClock {
     /// For a shard that is at least `age` old at `now`.
     pub fn new(now: Time, age: Duration) -> Self {
@@ -50,7 +57,7 @@ impl ShardClock {
     }
 
     pub fn time(&self, now: Time) -> ShardTime {
-        ShardTime(self.age(now).as_millis() as u32)
+        ShardTime::at_age(self.age(now))
     }
 
     /// Nothing is sent to a copy in an epoch until it has asked, so no batch of this one can have waited before `now`.

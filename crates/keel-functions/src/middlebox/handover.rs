@@ -21,6 +21,8 @@ const MOST_PASSES: u8 = 3;
 pub struct Handover {
     subscriber: SubscriberId,
     former: FormerFlows,
+    /// Whether it has left a flow that may be one of those, for want of knowing when that was opened.
+    has_doubt: bool,
     bookmark: Option<Bookmark>,
     passes: u8,
     /// Whether this pass may have left work behind it.
@@ -32,12 +34,28 @@ pub struct Handover {
 impl Handover {
     /// For the shard that has that subscriber's flows.
     pub fn new(subscriber: SubscriberId, former: FormerFlows) -> Self {
-        Self { subscriber, former, bookmark: None, passes: 0, needs_another: false, ports: BTreeSet::new() }
+        Self {
+            subscriber,
+            former,
+            has_doubt: false,
+            bookmark: None,
+            passes: 0,
+            needs_another: false,
+            ports: BTreeSet::new(),
+        }
     }
 
     /// Whether it needs no further step.
     pub fn is_done(&self) -> bool {
         self.passes == MOST_PASSES
+    }
+
+    /// The flows that are sure to have ended once it is done.
+    pub fn ended(&self) -> FormerFlows {
+        match self.former {
+            FormerFlows::Opened { until_ms, .. } if self.has_doubt => FormerFlows::SilentSince(until_ms),
+            former => former,
+        }
     }
 }
 
@@ -67,7 +85,7 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// Whether the record in `slot` is a flow or a lease that is to end.
-    fn is_former(&self, state: &State<'_, L>, handover: &Handover, slot: Slot, record: &Flow<L>) -> bool {
+    fn is_former(&self, state: &State<'_, L>, handover: &mut Handover, slot: Slot, record: &Flow<L>) -> bool {
         if record.is_resting() || !record.is_flow() && !record.is_lease() {
             return false;
         }
@@ -81,7 +99,7 @@ impl<L: Layout> Middlebox<L> {
         let ago_ms = |time_ms: i64| (self.calendar_ms as i64).saturating_sub(time_ms);
         let granted_ms =
             ForwardRecord::of(*record).lease().map(|it| i64::from(state.now().millis_since(it.granted)));
-        // It is known only of a flow that has opened under this owner.
+        // It is known only of a flow that this copy has seen open.
         let age_ms = granted_ms.or(state.age_ms(slot).map(i64::from));
         let is_later_than = |time_ms| age_ms.is_some_and(|it| it + CLOCKS_MS < ago_ms(time_ms));
         let is_silent_since = |time_ms| {
@@ -92,13 +110,15 @@ impl<L: Layout> Middlebox<L> {
             FormerFlows::All => true,
             FormerFlows::SilentSince(time_ms) => is_silent_since(time_ms),
             FormerFlows::Opened { from_ms: Some(from_ms), .. }
-                if age_ms.is_none_or(|it| it > ago_ms(from_ms) + CLOCKS_MS) =>
+                if age_ms.map_or_else(|| is_silent_since(from_ms), |it| it > ago_ms(from_ms) + CLOCKS_MS) =>
             {
                 false
             }
             // An earlier owner may have opened it for the next customer while the message waited.
             FormerFlows::Opened { until_ms, .. } if age_ms.is_none() && ago_ms(until_ms) > ROUNDING_MS => {
-                is_silent_since(until_ms)
+                let is_silent = is_silent_since(until_ms);
+                handover.has_doubt |= !is_silent;
+                is_silent
             }
             FormerFlows::Opened { until_ms, .. } => !is_later_than(until_ms),
         }

@@ -14,6 +14,8 @@ use crate::{DropReason, Flow, Layout, Note, State, former, listing, mapping};
 
 /// A server takes no new connection on the ends of one that it has closed for this long, if it is like Linux.
 const TIME_WAIT_MS: i32 = 60_000;
+/// So many such servers are remembered for each record that a subscriber has, so that what limits those limits these too.
+const REMEMBERED_FOR_RECORD: u32 = 4;
 
 impl<L: Layout> Middlebox<L> {
     /// For a flow from inside that is within its limits, and was refused for this `reason`. Returns whether a port has been freed for it.
@@ -85,13 +87,22 @@ impl<L: Layout> Middlebox<L> {
                 state.remove(slot);
             }
         }
-        if left_ms > 0 {
+        if left_ms > 0 && self.may_remember(state, closed) {
             state.insert(
                 &record
                     .with_connection_of(closed)
                     .with_deadline(state.now().after(Timeout::from_millis(left_ms))),
             );
         }
+    }
+
+    /// Whether the limits of its subscriber leave a record for that. The connection that takes the port will need one too.
+    fn may_remember(&self, state: &State<'_, L>, closed: &Flow<L>) -> bool {
+        let (occupancy, subscriber) = (state.derived(), closed.subscriber());
+        let ((own, records), remembered) =
+            (occupancy.own_flows_and_records(subscriber), occupancy.formers().of(subscriber));
+        remembered < REMEMBERED_FOR_RECORD * (records.unwrap_or(0) + 1)
+            && remembered + own.closed + 1 < self.plan.class_of(subscriber).quotas.closed_flows
     }
 
     /// Whether its subscriber could have the port of a closed `flow` once that is gone. The block must stay the subscriber's, or the port

@@ -79,6 +79,7 @@ fn overflow_left(
     let unusable =
         with_room.chain(filled).filter(|it| !range.contains(it) && !may_use(nat, own, *it)).count();
     let in_range = ports.free_blocks().count_taken_among(place, range);
-    usize::from(block_limit)
+    occupancy
+        .blocks_allowed(nat, block_limit, own.subscriber.into(), protocol)
         .saturating_sub(holding.map_or(0, |it| it.blocks()).saturating_sub(in_range + unusable))
 }

@@ -78,10 +78,11 @@ impl FormerFlows {
         Self::SilentSince(began_ms.saturating_sub(SECOND_MS))
     }
 
-    /// Whether to end these leaves none of the `others`.
+    /// Whether to end these leaves none of the `others`, or only such as their [handover](crate::Handover::ended) could not place.
     fn covers(self, others: Self) -> bool {
         match (self, others) {
             (Self::SilentSince(ours), Self::SilentSince(theirs)) => ours >= theirs,
+            (Self::SilentSince(ours), Self::Opened { until_ms, .. }) => ours == until_ms,
             _ => self == Self::All || self == others,
         }
     }
@@ -98,8 +99,12 @@ impl FormerFlows {
 }
 
 impl Session {
-    /// The record after a `report`, and the flows that must end before it is stored.
-    fn after(known: Option<Self>, report: &SessionReport) -> (Self, Option<FormerFlows>) {
+    /// The record after a `report`, and the flows that must end before it is stored. Some may have `ended` for it already.
+    fn after(
+        known: Option<Self>,
+        report: &SessionReport,
+        ended: Option<FormerFlows>,
+    ) -> (Self, Option<FormerFlows>) {
         let (session, former) = match known {
             None => (Self::begun_by(report, [0; _]), FormerFlows::left_for(report)),
             Some(known) if known.id != report.session => match known.give_way_to(report) {
@@ -128,7 +133,9 @@ impl Session {
         // The flows from before a contested stay may be those of a customer who is still there.
         let from_ms = session.is_contested.then_some(session.stay.began_ms);
         let former = FormerFlows::Opened { from_ms, until_ms: report.time_ms.saturating_add(ROUNDING_MS) };
-        (Self { account: from_ms.map_or(NOBODY, |_| session.account), ..session }, Some(former))
+        // If it leaves any that may be this account's, the next one's Start must end them.
+        let leaves_some = from_ms.is_some() || matches!(ended, Some(FormerFlows::SilentSince(_)));
+        (Self { account: if leaves_some { session.account } else { NOBODY }, ..session }, Some(former))
     }
 
     /// The same for a report about another session, if that has the address after this one. What its Stop ends is left out.
@@ -257,7 +264,7 @@ impl<L: Layout> Middlebox<L> {
             return Err(Obstacle::NoRoom);
         }
         let take = |(session, so_far): (_, Option<FormerFlows>), report| {
-            let (session, former) = Session::after(session, report);
+            let (session, former) = Session::after(session, report, ended);
             (Some(session), so_far.max(former.map(|it| it.in_format(self.format()))))
         };
         let (Some(session), former) = reports.iter().fold((known, None), take) else { return Ok(()) };

@@ -104,3 +104,12 @@ fn no_server_sees_the_same_ends_within_a_minute_whoever_has_had_the_port_since()
     }
     assert_eq!(rig.records().len(), 4);
 }
+
+#[test]
+fn what_is_remembered_of_reused_ports_stays_within_the_subscribers_limits() {
+    for (limits, most) in [("", 4 + 16), ("subscribers = { flow_limit = 4, closed_limit = 9 }", 9)] {
+        let mut rig = Rig::new(&format!("{FOUR_PORTS}{limits}"));
+        (1..200).for_each(|n| _ = visit(&mut rig, n).unwrap());
+        assert_eq!(rig.records().len(), most, "{limits}");
+    }
+}

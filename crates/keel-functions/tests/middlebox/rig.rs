@@ -208,8 +208,9 @@ impl<L: Layout> Rig<L> {
             Err(Obstacle::Flows(former)) => former,
             outcome => return outcome,
         };
-        self.hand_over(shard, &mut Handover::new(subscriber.id(), former), usize::MAX);
-        offer(self, Some(former))
+        let mut handover = Handover::new(subscriber.id(), former);
+        self.hand_over(shard, &mut handover, usize::MAX);
+        offer(self, Some(handover.ended()))
     }
 
     /// Takes up to the `most` steps, and returns how many.

@@ -667,3 +667,81 @@ fn a_handover_reads_only_about_as_many_records_as_its_subscriber_has() {
     assert!(handover.is_done() && read <= 60, "{read}");
     assert_eq!(line.rig.live_flows(), 5000);
 }
+
+#[test]
+fn a_backup_that_takes_over_knows_whose_busy_flows_a_message_that_waited_ends() {
+    for event in [Stop, Start] {
+        let mut line = Line::new(ROOM);
+        line.tell(1, Start, 0);
+        line.open(1);
+        let report = if event == Stop { line.dated(1, Stop, 3) } else { line.dated(2, Start, 0) };
+        line.wait(3);
+        line.open(2);
+        line.rig.take_over();
+        line.wait(3);
+        [1, 2].into_iter().for_each(|customer| line.open(customer));
+        line.rig.account(line.subscriber, report).unwrap();
+        assert_eq!(line.live(), [2], "{event:?}");
+    }
+}
+
+#[test]
+fn the_next_start_ends_what_a_stop_that_waited_could_not_place() {
+    for is_in_doubt in [true, false] {
+        let mut line = Line::new(ROOM);
+        line.tell(1, Start, 0);
+        line.open(1);
+        let stop = line.dated(1, Stop, 3);
+        line.move_away();
+        line.wait(6);
+        if is_in_doubt {
+            line.open(1);
+        }
+        line.rig.account(line.subscriber, stop).unwrap();
+        line.wait(3);
+        // Otherwise the next customer keeps a flow that has overtaken its Start.
+        line.open(if is_in_doubt { 1 } else { 2 });
+        line.tell(2, Start, 0);
+        assert_eq!(line.live(), if is_in_doubt { vec![] } else { vec![2] });
+    }
+}
+
+#[test]
+fn the_stop_of_a_session_whose_address_came_late_ends_its_flows_under_any_owner() {
+    for is_new_copy in [false, true] {
+        let mut line = Line::new(ROOM);
+        line.tell(1, Start, 0);
+        line.open(1);
+        line.wait(3);
+        line.tell(2, Interim, 3606);
+        line.open(2);
+        line.wait(3);
+        match is_new_copy {
+            true => line.move_away(),
+            false => {
+                // The line may be the dead one, and this customer still there.
+                line.open(1);
+                line.rig.take_over();
+            }
+        }
+        line.tell(2, Stop, 3612);
+        assert_eq!(line.live(), [1], "{is_new_copy}");
+    }
+}
+
+#[test]
+fn the_last_customers_ports_do_not_use_up_the_next_ones_block_limit() {
+    for kind in ["", FULL_CONE] {
+        let mut line = Line::new(&format!("{ROOM}\nnat.port_block = 4\nnat.block_limit = 1\n{kind}"));
+        let fill = |line: &mut Line| {
+            Vec::from_iter((1..20).map_while(|port| line.rig.open(wire::with_port(CLIENT, port)).ok()))
+        };
+        line.tell(1, Start, 0);
+        let old = fill(&mut line);
+        line.tell(1, Stop, 3);
+        line.move_away();
+        let new = fill(&mut line);
+        assert_eq!((old.len(), new.len()), (4, 4), "{kind}");
+        assert!(new.iter().all(|it| !old.contains(it)));
+    }
+}

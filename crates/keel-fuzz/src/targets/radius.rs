@@ -41,7 +41,7 @@ pub fn run(input: &[u8]) {
                     while !handover.is_done() {
                         function.hand_over(state, &mut handover).expect("the table has groups");
                     }
-                    let stored = function.note_session(state, subscriber, &[report], Some(former));
+                    let stored = function.note_session(state, subscriber, &[report], Some(handover.ended()));
                     assert!(stored.is_ok(), "its flows have ended, and it is not stored");
                 }
             });

@@ -10,12 +10,16 @@ use crate::{Derived, Record, ShardTime, Slot};
 
 /// A table has one list for so many slots. Groups that have the same hash share it.
 const SLOTS_FOR_LIST: usize = 32;
+/// A new owner's clock may be behind a time that the last one gave, though by much less than this.
+const MOST_BEHIND_MS: u32 = 60_000;
 
 pub(super) struct Groups {
     /// A node for each slot, and then one that stands before the first record of each list.
     links: Links,
-    /// For each slot: when a transaction on this copy made its record, with the lowest bit set, or else zero.
+    /// For each slot: when its record was made, with the lowest bit set, or zero if this copy did not see that happen.
     made_at: Flat<u32>,
+    /// The same for the records that are joining.
+    joining_at: u32,
 }
 
 /// The memory that [groups](Derived::has_groups) add to a table of this `capacity`.
@@ -29,7 +33,7 @@ fn nodes_for(capacity: usize) -> usize {
 
 impl Groups {
     pub fn new(capacity: usize) -> Self {
-        Self { links: Links::new(nodes_for(capacity)), made_at: Flat::zeroed(capacity) }
+        Self { links: Links::new(nodes_for(capacity)), made_at: Flat::zeroed(capacity), joining_at: 0 }
     }
 
     pub fn touch(&mut self) {
@@ -59,7 +63,7 @@ impl Groups {
     #[inline(never)]
     fn join(&mut self, slot: Slot, group: u64) {
         self.links.insert_before(slot.0, self.head_of(group));
-        self.made_at[slot.index()] = 0;
+        self.made_at[slot.index()] = self.joining_at;
     }
 
     #[inline(always)]
@@ -86,9 +90,22 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         }
     }
 
+    /// Says when the records were made that the log brings from now on, if that is known.
+    #[inline(always)]
+    pub(crate) fn date_changes(&mut self, time: Option<ShardTime>) {
+        let made_at = time.map_or(0, |it| it.0 | 1);
+        let Some(groups) = &self.groups else { return };
+        // Those that wait to be settled may get a time that is a little later, but neither gain one nor lose it.
+        if (groups.joining_at == 0) != (made_at == 0) {
+            self.settle();
+        }
+        self.groups.iter_mut().for_each(|it| it.joining_at = made_at);
+    }
+
     pub(crate) fn age_ms(&self, slot: Slot, now: ShardTime) -> Option<u32> {
         let made_at = self.groups.as_ref()?.made_at[slot.index()];
-        (made_at != 0).then(|| (now.0 | 1).wrapping_sub(made_at))
+        let age_ms = (now.0 | 1).wrapping_sub(made_at);
+        (made_at != 0).then_some(if age_ms > u32::MAX - MOST_BEHIND_MS { 0 } else { age_ms })
     }
 
     pub(crate) fn next_in_group(&self, group: u64, bookmark: &mut Option<Bookmark>) -> Option<Slot> {

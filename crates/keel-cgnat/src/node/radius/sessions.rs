@@ -83,11 +83,14 @@ async fn settle<L: Layout>(
         _ => None,
     };
     let clear = |mut share: Share| {
-        let handovers = Vec::from_iter(share.updates.iter_mut().filter_map(|update| {
-            update.ended = Some(former_flows(update)?);
-            Some(Handover::new(update.subscriber.id(), update.ended?))
-        }));
-        async move { share.tenure.hand_over::<L>(handovers).await.map(|()| share) }
+        let (places, handovers): (Vec<_>, Vec<_>) = (share.updates.iter().enumerate())
+            .filter_map(|(at, it)| Some((at, Handover::new(it.subscriber.id(), former_flows(it)?))))
+            .unzip();
+        async move {
+            let done = share.tenure.hand_over::<L>(handovers).await?;
+            places.into_iter().zip(done).for_each(|(at, it)| share.updates[at].ended = Some(it.ended()));
+            Some(share)
+        }
     };
     let shares = at_once(Vec::from_iter(shares.into_iter().map(clear))).await;
     let later = offer(host, owners, &shares, |it| former_flows(it).is_some()).await;
@@ -187,28 +190,28 @@ impl Tenure {
         self.confirm::<L>().await.map(|()| results)
     }
 
-    /// `None` unless they are done, and the backups know.
-    async fn hand_over<L: Layout>(&self, mut handovers: Vec<Handover>) -> Option<()> {
-        let &Self { ref node, shard, mark } = self;
-        while !handovers.is_empty() {
+    /// Returns them once they are done, and the backups know.
+    async fn hand_over<L: Layout>(&self, mut handovers: Vec<Handover>) -> Option<Vec<Handover>> {
+        let (&Self { ref node, shard, mark }, mut done) = (self, 0);
+        while done < handovers.len() {
             let work = move |engine: &mut Engine<Middlebox<L>>, now| {
                 engine.has_committed(mark)?;
                 for step in 0..STEPS_AT_ONCE {
-                    let Some(handover) = handovers.last_mut() else { break };
+                    let Some(handover) = handovers.get_mut(done) else { break };
                     match engine.transact(now, shard, |function, state| function.hand_over(state, handover)) {
                         // The log may be full of the steps so far.
                         None if step > 0 => break,
                         outcome => outcome??,
                     }
-                    handovers.pop_if(|it| it.is_done());
+                    done += usize::from(handover.is_done());
                 }
-                Some(handovers)
+                Some((handovers, done))
             };
-            handovers = node.ask_worker(node.worker_of(shard), work).await??;
+            (handovers, done) = node.ask_worker(node.worker_of(shard), work).await??;
             // That also leaves the worker time, and the log room.
             self.confirm::<L>().await?;
         }
-        Some(())
+        Some(handovers)
     }
 
     /// `None` unless the backups have everything so far, and the epoch has not ended.
