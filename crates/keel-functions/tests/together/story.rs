@@ -590,6 +590,7 @@ impl Story {
             self.customers.insert(flow.subscriber.clone(), (customer, event == SessionEvent::Start));
         }
         if customer >= last && is_open {
+            self.judge.note_change_of_customer(&flow.subscriber);
             let theirs =
                 self.judge.live().chain(self.judge.sleepers()).filter(|it| it.subscriber == flow.subscriber);
             self.judge.end(&Vec::from_iter(theirs.map(|it| it.ends)));

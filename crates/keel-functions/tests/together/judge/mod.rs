@@ -103,6 +103,8 @@ pub struct Judge {
     released: BTreeSet<IpAddr>,
     /// Those that have been removed, and by when each has surely given up its port.
     former_forwards: Vec<(Forward, f64)>,
+    /// Those of them that were a former customer's.
+    inherited_forwards: Vec<(Forward, f64)>,
     /// The address on which each subscriber was last given a port, since the pools last changed.
     paired: BTreeMap<String, IpAddr>,
     /// The subscriber of each flow that has opened from inside since the story last waited.
@@ -125,6 +127,7 @@ impl Judge {
             addresses,
             released: BTreeSet::new(),
             former_forwards,
+            inherited_forwards: Vec::new(),
             paired,
             openers,
             log,
@@ -159,6 +162,7 @@ impl Judge {
         }
         self.flows.retain(|it| it.sleep.is_some() || it.rest.is_none_or(|[_, free]| now < free));
         self.former_forwards.retain(|&(_, free)| now < free);
+        self.inherited_forwards.retain(|&(_, free)| now < free);
     }
 
     /// Nothing becomes of the flows, unless they are judged again (policy.md).

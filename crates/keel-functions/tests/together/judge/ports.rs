@@ -97,6 +97,15 @@ impl Judge {
         }
     }
 
+    /// The port of a forward that has been removed is held down from the next customer, even if that is given the same (accounts.md).
+    pub fn note_change_of_customer(&mut self, subscriber: &str) {
+        let free = self.now + self.terms.settings.nat.port_rest_s + FORWARD_LATE_S;
+        let former = self.former_forwards.iter().map(|&(it, _)| it);
+        let left =
+            former.filter(|it| it.inside.ip().to_string() == subscriber && !self.terms.forwards.contains(it));
+        self.inherited_forwards.extend(left.map(|it| (it, free)));
+    }
+
     /// A forward waits while its port is in use, or its block is another subscriber's (forwards.md).
     fn works(&self, forward: &Forward) -> Answer {
         let (external, subscriber) = (SocketAddr::from(forward.external), forward.inside.ip().to_string());
@@ -116,7 +125,8 @@ impl Judge {
         let may_be_forwards = self
             .former_forwards
             .iter()
-            .any(|(it, _)| it != forward && block_of(it.external.into()) == block_of(external));
+            .any(|(it, _)| it != forward && block_of(it.external.into()) == block_of(external))
+            || self.inherited_forwards.iter().any(|(it, _)| it == forward);
         match is_in_the_way {
             Answer::Yes => Answer::No,
             Answer::No if !may_be_tunnels && !may_be_forwards => Answer::Yes,
