@@ -94,6 +94,23 @@ fn a_partition_has_its_own_start_and_end_whoever_is_dead_and_however_its_links_r
 }
 
 #[test]
+fn one_that_returns_within_a_second_is_told_of_to_its_last_end() {
+    for (between_ms, apart_ms) in [(100, 0), (500, 0), (500, 20), (800, 5)] {
+        let (mut cluster, all) = (cluster(5), Vec::from_iter(0..5));
+        let (one, other) = all.split_at(3);
+        let start = part(&mut cluster, one, other);
+        cluster.run(1500);
+        cluster.broken.clear();
+        cluster.run(between_ms);
+        part(&mut cluster, one, other);
+        cluster.run(7000);
+        let end = cluster.now;
+        mend(&mut cluster, apart_ms);
+        assert_told(&cluster, &all, &(start..end));
+    }
+}
+
+#[test]
 fn it_ends_when_its_far_side_leaves_the_routes_and_begins_when_that_enters_them() {
     for is_routed_first in [true, false] {
         let mut cluster = cluster(6);

@@ -84,7 +84,7 @@ impl Partitions {
         if self.heard.get(&node).is_none_or(|it| relays <= it.relays) {
             self.heard.insert(node, Heard { span, relays, at: now });
         }
-        let is_awaited = |it: &Absence| it.known_until.is_none() && is_long(&it.span);
+        let is_awaited = |it: &Absence| is_long(&(it.known_until.unwrap_or(it.span.start)..it.span.end));
         self.absences.iter().any(|(peer, absence)| peer.node == node && is_awaited(absence))
     }
 
@@ -112,9 +112,12 @@ impl Partitions {
             if !is_long(&both) {
                 continue;
             }
-            if absence.known_until.replace(both.end).is_none_or(|until| until < both.start) {
-                news.push(both);
-            } else if absence.goes_on && now.since(both.end) < SHORTEST_OUTAGE {
+            // Both records take in a time that follows within a second, so a partition that is known can grow.
+            let known_until = absence.known_until.replace(both.end);
+            let unknown = known_until.map_or(both.start, |until| until.max(both.start))..both.end;
+            if is_long(&unknown) || !absence.goes_on {
+                news.push(unknown);
+            } else if now.since(both.end) < SHORTEST_OUTAGE {
                 lasts_until = lasts_until.max(Some(both.end));
             }
         }
@@ -124,7 +127,10 @@ impl Partitions {
         }
         news.sort_by_key(|span| span.start);
         news.retain_mut(|span| {
-            let told = self.told.clone().filter(|it| span.start + SPREAD >= it.start && span.start <= it.end);
+            let told = self
+                .told
+                .clone()
+                .filter(|it| span.start + SPREAD >= it.start && span.start <= it.end + SPREAD);
             let start = told.as_ref().map_or(span.start, |it| it.start);
             span.start = told.map_or(span.start, |it| it.end);
             let is_news = span.end.since(span.start) >= SPREAD;

@@ -241,8 +241,7 @@ impl Judge {
         assert!(!self.terms.is_given_whole(external.ip()), "a port of 1:1 NAT is drawn: {external}");
         if !is_tunnel(ends.protocol) {
             let block = block_of(external);
-            let is_new = self.holds(|it| it.has(ends, external) && is_its_own(it)) == Answer::No;
-            self.check_place(ends, block, is_new);
+            self.check_place(ends, block);
             let is_for_forwards = external.port() < FIRST_PORT
                 || forwards.iter().any(|it| block_of(it.external.into()) == block);
             assert!(!is_for_forwards, "a port is given out that is for forwards: {external}");
@@ -297,9 +296,8 @@ impl Judge {
         })
     }
 
-    /// A port's `block` must never be in another's range. If the port `is_new`, and not one that rests for the same end, it must be in its
-    /// subscriber's own while that has one that is free.
-    fn check_place(&mut self, ends: &Ends, block: SocketAddr, is_new: bool) {
+    /// A new port's `block` must be in its subscriber's own range while that has one that is free, and never in another's.
+    fn check_place(&mut self, ends: &Ends, block: SocketAddr) {
         assert!(!self.is_laid_out_for_others(ends, block), "a port is given out of another's range: {block}");
         let Some((address, ports)) = self.terms.place_of(ends) else { return };
         let is_within = ports.contains(&block.port());
@@ -311,7 +309,7 @@ impl Judge {
         };
         let mut own = ports.map(|port| block_of((address, port).into()));
         assert!(
-            is_within || !is_new || !own.any(|it| !self.is_laid_out_for_others(ends, it) && is_free(it)),
+            is_within || !own.any(|it| !self.is_laid_out_for_others(ends, it) && is_free(it)),
             "it overflows though its range has room: {block}"
         );
     }
