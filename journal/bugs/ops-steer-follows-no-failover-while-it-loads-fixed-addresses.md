@@ -1,14 +1,11 @@
-# `keel steer` follows no failover while it loads fixed addresses
+# `keel steer` followed no failover while it loaded fixed addresses
 
-**Open.**
+**Mended.** An independent test of the latest fixes added 28,672 addresses of 1:1 NAT, and then parted the cluster. A third of the other subscribers' flows were lost, since the marks stayed as they were. 65,536 addresses took two minutes.
 
-**Found by** an independent test of the latest fixes. While `keel steer` loads many 1:1 addresses it follows no failover, so other subscribers' packets go to their former owner.
+**Cause.** They went into a map of intervals, which `nft` reads back whole for every command, and the agent took no update from etcd until it had loaded them all.
 
-**How it shows.** With `direct` steering, `keel apply` adds 28,672 addresses of 1:1 NAT. Once it has finished, nodes 0 and 1 are parted from 2 and 3, and the routers still reach all four.
+**Fix.** There is a plain map for each length of prefix that is in use. The agent loads them a command at a time, and only while no update waits.
 
-- Expected: Within seconds the router marks each shard for its new owner, as that of 0.3.0 does, and ordinary subscribers' packets pass.
-- Got: A third of them are lost. The marks stay as they were while `nft` loads the map `displaced`: two minutes for 65,536 addresses.
+**Test.** `a_shard_gets_its_new_owner_while_subscribers_wait_to_be_displaced`.
 
-**Cause**, by reading. `Marks::displace` in keel-cgnat/src/steering/marks.rs adds 256 elements at a time to a map of intervals, and `nft` reads the whole of such a map back for each command. `Steer::run` (agent.rs) takes no update from etcd meanwhile.
-
-**Test.** `ops-steer-follows-no-failover-while-it-loads-fixed-addresses`, which is expected to fail, in `open-bugs/cases`.
+**Cost.** The router makes one look-up for each such length, which is one with only 1:1 NAT, and none without fixed addresses.

@@ -85,7 +85,7 @@ impl Steer {
         etcd.follow(move |member, update| drop(sender.send((member, update))));
         let mut owners = Owners { tables: self.tables.iter().cloned().collect(), ..Owners::default() };
         let (mut lost, mut shard_count, mut policy_version) = (BTreeSet::new(), None, 0);
-        while let Some((member, update)) = updates.recv().await {
+        while let Some((member, update)) = next_update(&mut updates, marks).await? {
             let contents = match update {
                 Update::Lost(error @ keel_etcd::Error::Format(_)) => return Err(error.into()),
                 Update::Lost(error) => {
@@ -122,7 +122,7 @@ impl Steer {
             if let Some((policy, shards)) = policy.filter(|it| it.version > policy_version).zip(shard_count) {
                 match displaced(&policy, shards) {
                     Ok(subscribers) => {
-                        marks.displace(subscribers)?;
+                        marks.displace(&subscribers);
                         policy_version = policy.version;
                     }
                     Err(error) => warn!(
@@ -136,8 +136,19 @@ impl Steer {
     }
 }
 
-fn displaced(policy: &Policy, shards: u16) -> Result<BTreeSet<(AddressRange, Option<ShardId>)>> {
-    Ok(policy.read::<keel_functions::Policy>()?.displaced_subscribers(shards)?.into_iter().collect())
+/// The marks catch up only while none waits, so that a failover is followed at once.
+async fn next_update<T>(updates: &mut mpsc::UnboundedReceiver<T>, marks: &mut Marks) -> Result<Option<T>> {
+    loop {
+        tokio::select! {
+            biased;
+            update = updates.recv() => return Ok(update),
+            () = tokio::task::yield_now(), if marks.is_behind() => marks.catch_up()?,
+        }
+    }
+}
+
+fn displaced(policy: &Policy, shards: u16) -> Result<Vec<(AddressRange, Option<ShardId>)>> {
+    Ok(policy.read::<keel_functions::Policy>()?.displaced_subscribers(shards)?)
 }
 
 /// The part of the nodes' plan that decides most subscribers' shards, and the number of shards.

@@ -3,14 +3,14 @@
 //! The table belongs to one `nft --interactive`, which ends when its input does. So however this process ends,
 //! the kernel removes the table, and meanwhile nobody else can change or flush it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, BufRead, BufReader, PipeReader, Write};
 use std::net::Ipv4Addr;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use ipnet::Ipv4Net;
+use ipnet::{Ipv4Net, Ipv4Subnets};
 use keel_functions::{AddressRange, Plan};
 use keel_state::ShardId;
 
@@ -30,8 +30,12 @@ pub(super) struct Marks {
     output: BufReader<PipeReader>,
     /// By shard, as the kernel has them.
     marks: Vec<u32>,
-    /// Likewise: the subscribers that the policy has put in another shard than that of their low bits.
-    displaced: BTreeSet<(AddressRange, Option<ShardId>)>,
+    /// The subscribers that the policy has put in another shard than that of their low bits, by the length of their prefix.
+    ///
+    /// Each length has a map of its own, since `nft` reads the whole of a map of intervals back for every command.
+    displaced: BTreeMap<u8, BTreeSet<(Ipv4Addr, usize)>>,
+    /// The commands that the kernel still needs to have those.
+    backlog: VecDeque<String>,
 }
 
 impl Marks {
@@ -44,8 +48,13 @@ impl Marks {
         let nft = command.stdin(Stdio::piped()).stdout(writer.try_clone()?).stderr(writer).spawn();
         drop(command);
         let nft = nft.context("cannot run `nft`; install nftables")?;
-        let mut marks =
-            Self { nft, output: BufReader::new(output), marks: Vec::new(), displaced: BTreeSet::new() };
+        let mut marks = Self {
+            nft,
+            output: BufReader::new(output),
+            marks: Vec::new(),
+            displaced: BTreeMap::new(),
+            backlog: VecDeque::new(),
+        };
         marks.run(&format!("create table {TABLE} {{ flags owner; }}")).with_context(|| {
             format!("cannot create the table `{TABLE}`; run one `keel steer` on a router, as root, on Linux 5.12 or later")
         })?;
@@ -68,11 +77,11 @@ impl Marks {
         let subscribers = list(subscribers.iter().map(Ipv4Net::to_string));
         let commands = [
             format!("add chain {TABLE} steer {{ type filter hook prerouting priority mangle; }}"),
-            format!("add map {TABLE} displaced {{ type ipv4_addr : mark; flags interval; }}"),
+            format!("add chain {TABLE} displace"),
             format!(
                 "add rule {TABLE} steer ip saddr {subscribers} meta mark set ip saddr & 0.0.255.255 map @shards"
             ),
-            format!("add rule {TABLE} steer ip saddr {subscribers} meta mark set ip saddr map @displaced"),
+            format!("add rule {TABLE} steer ip saddr {subscribers} jump displace"),
             format!("add rule {TABLE} steer ip saddr {subscribers} meta mark set meta mark map @owners"),
             // A tunnel's outer packet inherits the mark, and would be routed back into the tunnel.
             format!("add chain {TABLE} unmark {{ type filter hook forward priority mangle; }}"),
@@ -82,14 +91,42 @@ impl Marks {
         commands.iter().try_for_each(|command| self.run(command))
     }
 
-    /// Replaces the subscribers that are not in the shard of their low bits.
-    pub fn displace(&mut self, displaced: BTreeSet<(AddressRange, Option<ShardId>)>) -> Result<()> {
-        let old = std::mem::replace(&mut self.displaced, displaced.clone());
-        self.change("delete", "displaced", old.difference(&displaced).map(|(range, _)| range.to_string()))?;
-        let element = |(range, shard): &(_, Option<ShardId>)| {
-            format!("{range} : {}", shard.map_or(ANY_SHARD, ShardId::index))
-        };
-        self.change("add", "displaced", displaced.difference(&old).map(element))
+    /// Replaces the subscribers that are not in the shard of their low bits. That takes effect as it [catches up](Self::catch_up).
+    pub fn displace(&mut self, displaced: &[(AddressRange, Option<ShardId>)]) {
+        let mut wanted = BTreeMap::from_iter(self.displaced.keys().map(|&length| (length, BTreeSet::new())));
+        for (range, shard) in displaced {
+            for prefix in Ipv4Subnets::new(range.first(), range.last(), 0) {
+                let element = (prefix.addr(), shard.map_or(ANY_SHARD, ShardId::index));
+                wanted.entry(prefix.prefix_len()).or_default().insert(element);
+            }
+        }
+        for (&length, new) in &wanted {
+            let map = format!("displaced{length}");
+            let old = self.displaced.remove(&length).unwrap_or_else(|| {
+                let mask = Ipv4Net::new_assert(Ipv4Addr::UNSPECIFIED, length).netmask();
+                self.backlog.extend([
+                    format!("add map {TABLE} {map} {{ type ipv4_addr : mark; }}"),
+                    format!("add rule {TABLE} displace meta mark set ip saddr & {mask} map @{map}"),
+                ]);
+                BTreeSet::new()
+            });
+            self.backlog.extend(changes("delete", &map, old.difference(new).map(|(key, _)| key.to_string())));
+            self.backlog.extend(changes(
+                "add",
+                &map,
+                new.difference(&old).map(|(key, shard)| format!("{key} : {shard}")),
+            ));
+        }
+        self.displaced = wanted;
+    }
+
+    pub fn is_behind(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    /// Takes one short step towards what it was told to [displace](Self::displace).
+    pub fn catch_up(&mut self) -> Result<()> {
+        self.backlog.pop_front().map_or(Ok(()), |command| self.run(&command))
     }
 
     /// Gives each shard its mark, in one transaction, and returns how many have changed.
@@ -106,14 +143,7 @@ impl Marks {
 
     fn add_map(&mut self, name: &str, key: &str, elements: impl Iterator<Item = String>) -> Result<()> {
         self.run(&format!("add map {TABLE} {name} {{ type {key} : mark; }}"))?;
-        self.change("add", name, elements)
-    }
-
-    fn change(&mut self, verb: &str, map: &str, elements: impl Iterator<Item = String>) -> Result<()> {
-        let elements: Vec<_> = elements.collect();
-        elements.chunks(ELEMENTS_AT_ONCE).try_for_each(|some| {
-            self.run(&format!("{verb} element {TABLE} {map} {}", list(some.iter().cloned())))
-        })
+        changes("add", name, elements).iter().try_for_each(|command| self.run(command))
     }
 
     fn run(&mut self, line: &str) -> Result<()> {
@@ -140,6 +170,11 @@ impl Drop for Marks {
     }
 }
 
+fn changes(verb: &str, map: &str, elements: impl Iterator<Item = String>) -> Vec<String> {
+    let command = |some: &[String]| format!("{verb} element {TABLE} {map} {}", list(some.iter().cloned()));
+    Vec::from_iter(elements).chunks(ELEMENTS_AT_ONCE).map(command).collect()
+}
+
 fn list(elements: impl Iterator<Item = String>) -> String {
     format!("{{ {} }}", elements.collect::<Vec<_>>().join(", "))
 }
@@ -148,6 +183,40 @@ fn list(elements: impl Iterator<Item = String>) -> String {
 mod tests {
     use super::*;
 
+    fn marks_of(nft: Child, output: PipeReader) -> Marks {
+        let (displaced, backlog) = Default::default();
+        Marks { nft, output: BufReader::new(output), marks: vec![UNMARKED], displaced, backlog }
+    }
+
+    #[test]
+    fn a_shard_gets_its_new_owner_while_subscribers_wait_to_be_displaced() {
+        let (output, writer) = io::pipe().unwrap();
+        let script = format!("s/{QUESTION}/{ANSWER}/p");
+        let nft = Command::new("sed").args(["-un", &script]).stdin(Stdio::piped()).stdout(writer).spawn();
+        let mut marks = marks_of(nft.unwrap(), output);
+        let hosts = Ipv4Addr::new(100, 70, 0, 0)..Ipv4Addr::new(100, 71, 0, 0);
+        marks.displace(&Vec::from_iter(hosts.map(|it| (it.into(), Some(ShardId(0))))));
+        marks.catch_up().unwrap();
+        assert_eq!((marks.set(vec![1000]).unwrap(), marks.backlog.len()), (1, 257));
+        while marks.is_behind() {
+            marks.catch_up().unwrap();
+        }
+
+        marks.displace(&[("100.70.0.0-100.70.0.2".parse().unwrap(), Some(ShardId(0)))]);
+        let [map, rule, pair, deleted, ..] = marks.backlog.make_contiguous() else {
+            panic!("too few commands")
+        };
+        assert_eq!(map, "add map ip keel displaced31 { type ipv4_addr : mark; }");
+        assert_eq!(
+            rule,
+            "add rule ip keel displace meta mark set ip saddr & 255.255.255.254 map @displaced31"
+        );
+        assert_eq!(pair, "add element ip keel displaced31 { 100.70.0.0 : 0 }");
+        assert!(
+            deleted.starts_with("delete element ip keel displaced32 { 100.70.0.0, 100.70.0.1, 100.70.0.3,")
+        );
+    }
+
     /// `keel` exits quietly, and with success, when its own output is closed.
     #[test]
     fn an_nft_that_has_died_is_not_taken_for_a_closed_output() {
@@ -155,12 +224,7 @@ mod tests {
         let input = nft.stdin.take();
         nft.wait().unwrap();
         nft.stdin = input;
-        let mut marks = Marks {
-            nft,
-            output: BufReader::new(io::pipe().unwrap().0),
-            marks: vec![UNMARKED],
-            displaced: BTreeSet::new(),
-        };
+        let mut marks = marks_of(nft, io::pipe().unwrap().0);
         let error = marks.set(vec![1000]).unwrap_err();
         assert!(!keel_node::commands::is_broken_pipe(&error), "{error:#}");
     }
