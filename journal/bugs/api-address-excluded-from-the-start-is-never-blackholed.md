@@ -1,14 +1,11 @@
-# An address that was excluded from the start is never blackholed
+# An address that was excluded from the start was never blackholed
 
-**Open.**
+**Mended.** An independent test of the latest fixes flooded an address that the founding file excluded. It was announced with its pool, but there was no blackhole and no warning.
 
-**Found by** an independent test of the latest fixes. An address that was excluded when it joined the pool is announced with that pool, but a flood at it is never blackholed.
+**Cause.** Such an address has no shard. Packets with no shard were dropped before the function could count them, and only an address with one could be given up. A small pool's spare addresses had the same fault.
 
-**How it shows.** No fault. The founding file has `nat.exclude = ["198.18.0.63"]`, and that address is flooded.
+**Fix.** The function hears of those packets too. Every address that a pool lists and does not use is counted, and may be blackholed.
 
-- Expected: Every node announces it.
-- Got: None does, and `keel status` has no warning of the flood.
+**Test.** `a_flood_at_a_pools_address_that_has_no_shard_is_counted_and_may_be_blackholed`.
 
-**Cause**, by reading. Such an address has no shard, so `Plan::is_in_pool` is false for it. `check_may_avoid` in keel-functions/src/plan/floods.rs wants that, and its drops are not counted as those of an address of the pool.
-
-**Test.** `api-address-excluded-from-the-start-is-never-blackholed`, which is expected to fail, in `open-bugs/cases`.
+**Cost.** A packet with no shard is sampled like any other drop. Not measured.

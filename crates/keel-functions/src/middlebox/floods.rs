@@ -40,7 +40,7 @@ impl<L: Layout> Middlebox<L> {
         let Ok((_, destination)) = ip::addresses(packet) else { return };
         let address = self.plan.subscriber_name_at(SocketAddr::new(destination, 0));
         if self.plan.is_subscriber(destination)
-            || address.id().ipv4().is_some_and(|it| self.plan.is_in_pool(it))
+            || address.id().ipv4().is_some_and(|it| self.plan.is_in_pool(it) || self.plan.is_unused(it))
         {
             self.drop_counter.note(address);
         }

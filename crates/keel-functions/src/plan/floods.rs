@@ -16,8 +16,7 @@ pub struct Credence(u64, Duration);
 impl Plan {
     /// Whether an address's subscribers can be moved off it, while some others are `avoided` already. If not, says why.
     pub fn check_may_avoid(&self, address: Ipv4Addr, avoided: &[Ipv4Addr]) -> Result<(), &'static str> {
-        let is_excluded = self.policy().nat.exclude.iter().any(|range| range.contains(address));
-        if is_excluded && self.is_in_pool(address) {
+        if self.is_unused(address) {
             return Ok(());
         }
         // So a flood at every address cannot crowd all subscribers onto a few.
@@ -25,6 +24,11 @@ impl Plan {
             [left, all] if 2 * left >= all => Ok(()),
             _ => Err("its shard would be left with under half of its addresses in that pool"),
         }
+    }
+
+    /// Whether an address is routed to the cluster with its pool, though nobody is put on it.
+    pub(crate) fn is_unused(&self, address: Ipv4Addr) -> bool {
+        self.nat.as_ref().is_some_and(|nat| nat.unused.contains(address))
     }
 
     /// Those of some addresses that are being avoided which this version cannot do without, each with the reason.

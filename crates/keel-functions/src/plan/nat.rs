@@ -30,6 +30,8 @@ pub(crate) struct NatPlan {
     pub shares: Vec<Range<u64>>,
     retired: Addresses,
     released: Addresses,
+    /// Those that a pool lists and nobody is put on: the excluded ones, and those that wait for a shard.
+    pub unused: Addresses,
     pub first_port: u16,
     pub port_block: usize,
     pub port_rest: Duration,
@@ -119,6 +121,13 @@ impl NatPlan {
             shares: Vec::new(),
             retired,
             released,
+            unused: Addresses::of(
+                &[
+                    policy.nat.in_named_pools().without(&policy.nat.known()).to_vec(),
+                    policy.nat.exclude.clone(),
+                ]
+                .concat(),
+            ),
             first_port: settings.first_port,
             port_block,
             block_reserve: Reserve::new(blocks, blocks as f64 * len as f64 / max_subscribers as f64),

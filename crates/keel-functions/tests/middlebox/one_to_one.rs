@@ -237,6 +237,22 @@ fn an_excluded_address_may_be_blackholed() {
 }
 
 #[test]
+fn a_flood_at_a_pools_address_that_has_no_shard_is_counted_and_may_be_blackholed() {
+    let small = "nat.pools = [{ name = 'small', addresses = ['198.18.4.0/31'] }]
+        subscribers.classes = [{ name = 'small', prefixes = ['100.64.0.9'], pool = 'small' }]";
+    let file = format!("{POOL} nat.exclude = ['198.18.0.1']\n{small}");
+    let (mut rig, plan) = (Rig::sharded(1, &file), Plan::new(settings(&file), 1).unwrap());
+    rig.pair.functions_mut().for_each(|it| it.remember_drops());
+    for (address, is_ours) in [([198, 18, 0, 1], true), ([198, 18, 4, 1], true), ([198, 18, 9, 9], false)] {
+        let packet = udp(SERVER, SocketAddrV4::new(address.into(), 5000));
+        (0..1000).for_each(|_| assert!(rig.inbound(&packet).is_err()));
+        let counted = rig.pair.owner_mut().function_mut().take_drop_counts().by_address;
+        assert_eq!(counted.iter().any(|it| it.0 == address.into()), is_ours, "{address:?}");
+        assert_eq!(plan.check_may_avoid(address.into(), &[]).is_ok(), is_ours, "{address:?}");
+    }
+}
+
+#[test]
 fn a_tunnel_that_has_moved_gets_no_second_flow_when_its_former_address_becomes_its_own() {
     let (mut rig, former) = (Rig::new(&format!("{POOL} nat.exclude = ['198.18.0.2']")), external(0));
     rig.send(Inside, &gre(CLIENT, SERVER)).unwrap();
