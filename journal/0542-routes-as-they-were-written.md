@@ -16,7 +16,8 @@ a neighbouring /24 made a /23 of both, and a small pool's spare addresses left /
 | **Announce what is written, and keep each former route while all its addresses are the cluster's, or any is draining** | Taken |
 
 The policy has `nat.pool` only if it was not written in the fewest ranges, and `former_routes` only for what neither that nor the founding pool gives. So the usual policy is the same in formats 16 and 17, and an edit that changes nothing stores nothing after an upgrade.
-Until the upgrade is finished neither is stored. A node then announces the founding pool, the named pools, the fewest prefixes for `nat.pool`, and the fewest for whatever else is draining.
+Until the upgrade is finished neither is stored. A node then announces the founding pool, the named pools, the fewest prefixes for `nat.pool`, and what 0.3.0 announces: the fewest for all addresses that are not released.
+Those were left out at first, which [withdrew a route in the upgrade](bugs/ops-upgrade-withdraws-the-route-of-adjoining-pools.md). To announce them always would need no state, but would give a new cluster a small pool's single addresses, and prefixes that nobody wrote. So they are what an absent `former_routes` means.
 
 ## What is left
 

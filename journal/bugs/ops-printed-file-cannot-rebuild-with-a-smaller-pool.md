@@ -1,14 +1,11 @@
-# A printed file cannot rebuild with a smaller pool
+# A printed file could not rebuild a cluster with a smaller pool
 
-**Open.**
+**Mended.** An independent test of the latest fixes halved `nat.pool` in what `keel policy show` printed. 0.3.0 accepts that file. It was refused, with advice that did not name `nat.placement`.
 
-**Found by** an independent test of the latest fixes. A file that `keel policy show` printed can no longer found a cluster with a smaller pool, and the refusal names the wrong remedy.
+**Cause.** [An earlier fix](ops-rebuild-after-a-split-pool-loses-forwards.md) always printed the founding pool, and without the number of shards.
 
-**How it shows.** No fault. In the file that a cluster with an unchanged pool prints, `nat.pool` is halved.
+**Fix.** It is printed only if the file would found another, and then with the shards. The manual says to remove the table to shrink a pool that has been changed before. That refusal still does not name the table.
 
-- Expected: `keel check-config` accepts it, as 0.3.0 does, or says to remove `nat.placement`.
-- Got: "`nat.pool` would leave shard 9 with no address; keep 198.18.0.128". With a /20 and 512 shards it says that "`nat.pool` has 256".
+**Test.** `the_file_that_is_shown_of_an_unchanged_pool_founds_a_cluster_with_a_smaller_one` and `the_file_that_is_shown_of_a_split_pool_says_what_to_remove_for_more_shards`.
 
-**Cause**, by reading. `Plan::placement` in keel-functions/src/plan/steps.rs now always prints `founding_pool`, and without `shards`, so that the refusal in `placed_as`, which names the table, does not apply.
-
-**Test.** `ops-printed-file-cannot-rebuild-with-a-smaller-pool`, which is expected to fail, in `open-bugs/cases`.
+**Cost.** Nothing.

@@ -4,7 +4,7 @@
 
 **Cause.** `nat.placement` left the founding pool out unless an address had been added or retired. A split does neither, but shortens the `nat.pool` that is printed.
 
-**Fix.** The founding pool is always printed.
+**Fix.** The founding pool is printed whenever the file would found another.
 
 **Test.** `after_any_changes_the_file_that_is_shown_starts_a_node_and_founds_the_same_cluster`.
 

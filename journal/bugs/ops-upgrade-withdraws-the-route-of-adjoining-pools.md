@@ -1,14 +1,11 @@
-# An upgrade withdraws the route of adjoining pools
+# An upgrade withdrew the route of adjoining pools
 
-**Open.**
+**Mended.** An independent test of the latest fixes upgraded a cluster from 0.3.0 whose two pools were the halves of a /24, behind a router that imported only that. With the last node the route was gone, and 0 of 20 flows got answers.
 
-**Found by** an independent test of the latest fixes. A rolling upgrade from 0.3.0 withdraws the route that 0.3.0 announced for adjoining pools, so every open flow loses its answers.
+**Cause.** [Announcing routes as they were written](../0542-routes-as-they-were-written.md) kept the former routes of its own policies, but not the fewest prefixes that 0.3.0 announces for a policy of format 16.
 
-**How it shows.** No fault. `nat.pool` is 198.18.0.0/25 and a named pool is 198.18.0.128/25. 0.3.0 announces 198.18.0.0/24, which is all that the router imports. The nodes are upgraded one by one.
+**Fix.** A policy with no `former_routes` has those prefixes as its former routes, and later versions keep them like any other. A policy of format 17 lists them, even if there are none, wherever that makes a difference.
 
-- Expected: The /24 stays announced, and open flows get their answers.
-- Got: Each upgraded node announces only the two /25s. With the last one the router has no route, and `keel status` says nothing of it.
+**Test.** `what_format_16_announced_for_adjoining_pools_outlasts_the_upgrade_and_later_changes`.
 
-**Cause**, by reading. `Plan::outside_routes` in keel-functions/src/plan/routes.rs. A policy that 0.3.0 stored has no `former_routes`, and the fewest prefixes over all pools, which that release announced, are neither announced nor kept by `keep_routes_of`.
-
-**Test.** `ops-upgrade-withdraws-the-route-of-adjoining-pools`, which is expected to fail, in `open-bugs/cases`.
+**Cost.** An upgraded cluster announces both forms. A release of addresses before its first change in format 17 goes by the fewest prefixes, as in 0.3.0, beside those that are written.

@@ -42,9 +42,10 @@ pub struct Policy {
     pub(crate) ipv6: Option<Ipv6Settings>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) pcp: Option<PcpSettings>,
-    /// Prefixes that it no longer lists in that form, and that open flows may need a route for.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) former_routes: Vec<IpNet>,
+    /// Prefixes that it no longer lists in that form, and that open flows may need a route for. If absent, as in format 16, they are the
+    /// fewest that cover its external addresses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) former_routes: Option<Vec<IpNet>>,
 }
 
 /// The timeouts of earlier policies, which tell a late RADIUS message when a flow was last used.
@@ -260,7 +261,7 @@ impl Policy {
             log: Log { enabled: log.is_enabled(), backlog: log.is_enabled().then_some(log.backlog) },
             ipv6: ipv6.clone(),
             pcp: *pcp,
-            former_routes: Vec::new(),
+            former_routes: None,
         };
         policy = policy
             .dealt_for_ipv6(nat.placement.as_ref().filter(|_| nat.enabled).and_then(|it| it.dealt_for_ipv6));
@@ -284,7 +285,7 @@ impl Policy {
         let (pools, exclude, added, retired, released) = Default::default();
         self.nat =
             Nat { pool: None, founding_pool: pool, pools, exclude, added, retired, released, ..self.nat };
-        self.former_routes.clear();
+        self.former_routes = None;
         self.nat.followed.clear();
         self.subscribers.classes.clear();
         self.nat.forwards.clear();

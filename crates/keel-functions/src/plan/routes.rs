@@ -13,11 +13,10 @@ use crate::{AddressRange, Policy};
 impl Plan {
     /// The pools, the subscribers that are not translated, and whatever open flows may still use of earlier ones.
     pub fn outside_routes(&self) -> Vec<IpNet> {
-        let served = Served::by(self.policy(), self.nat.is_some());
-        let routes = served.routes(&self.policy().former_routes);
-        // Format 16 has no former routes.
-        let covered = Addresses::union(routes.iter().filter_map(range_of));
-        routes.into_iter().chain(prefixes(&served.draining.without(&covered).to_vec())).collect()
+        Served::by(self.policy(), self.nat.is_some())
+            .routes(self.policy().former_routes.as_deref())
+            .into_iter()
+            .collect()
     }
 }
 
@@ -25,9 +24,12 @@ impl Policy {
     /// Goes on announcing the routes of these `others`, as far as it has their addresses.
     pub(super) fn keep_routes_of(&mut self, others: &[&Self], has_nat: bool) {
         let served = Served::by(self, has_nat);
-        let theirs = others.iter().flat_map(|it| Served::by(it, has_nat).routes(&it.former_routes));
+        let theirs = others.iter().flat_map(|it| Served::by(it, has_nat).routes(it.former_routes.as_deref()));
         let kept = BTreeSet::from_iter(theirs.filter(|route| served.needs(route)));
-        self.former_routes = kept.difference(&served.routes(&[])).copied().collect();
+        let former = Vec::from_iter(kept.difference(&served.routes(Some(&[]))).copied());
+        // The fewest prefixes change as draining addresses are released.
+        let is_implied = served.draining.len() == 0 && served.routes(Some(&former)) == served.routes(None);
+        self.former_routes = (!is_implied).then_some(former);
     }
 }
 
@@ -37,6 +39,8 @@ struct Served {
     written: BTreeSet<IpNet>,
     /// The pool as it was first written, which a policy of any format has.
     founding: Vec<IpNet>,
+    /// For the addresses that have a shard and are not released. The release of format 16 announces these.
+    fewest: Vec<IpNet>,
     /// Those of the pools, and those that are draining.
     external: Addresses,
     draining: Addresses,
@@ -60,6 +64,7 @@ impl Served {
         Self {
             written: public.chain(untranslated).chain(prefixes(&pools)).collect(),
             founding: prefixes(&nat.founding_pool).collect(),
+            fewest: prefixes(&nat.known().without(&Addresses::of(&nat.released)).to_vec()).collect(),
             external: Addresses::union(pools.into_iter().chain(draining.to_vec())),
             draining,
             subscribers,
@@ -73,12 +78,12 @@ impl Served {
             || self.subscribers.iter().any(|it| it.contains(route))
     }
 
-    fn routes(&self, former: &[IpNet]) -> BTreeSet<IpNet> {
+    fn routes(&self, former: Option<&[IpNet]>) -> BTreeSet<IpNet> {
         // What was excluded at the founding has cut that pool into pieces which nobody wrote.
         let is_piece = |route: &IpNet| {
             std::iter::successors(Some(*route), IpNet::supernet).any(|it| self.written.contains(&it))
         };
-        let earlier = self.founding.iter().filter(|it| !is_piece(it)).chain(former);
+        let earlier = self.founding.iter().filter(|it| !is_piece(it)).chain(former.unwrap_or(&self.fewest));
         earlier.filter(|route| self.needs(route)).chain(&self.written).copied().collect()
     }
 }

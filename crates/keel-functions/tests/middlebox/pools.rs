@@ -168,6 +168,24 @@ fn the_file_that_is_shown_founds_a_cluster_with_everything_where_it_was() {
     }
 }
 
+#[test]
+fn the_file_that_is_shown_of_an_unchanged_pool_founds_a_cluster_with_a_smaller_one() {
+    let mut file = shown(&Plan::new(settings("nat.pool = ['198.18.0.0/24']"), SHARDS).unwrap());
+    file.nat.pool = vec!["198.18.0.0/25".parse().unwrap()];
+    assert_eq!(Plan::new(file, SHARDS).unwrap().fixed_settings()["nat.pool"], "198.18.0.0/25");
+}
+
+#[test]
+fn the_file_that_is_shown_of_a_split_pool_says_what_to_remove_for_more_shards() {
+    let split = "nat.pool = ['198.18.0.0/25']\nnat.pools = [{ name = 'b', addresses = ['198.18.0.128/25'] }]";
+    let running = Plan::new(settings("nat.pool = ['198.18.0.0/24']"), 1).unwrap();
+    let running = running.with_policy(
+        Policy::steps(&running, &Plan::new(settings(split), 1).unwrap()).unwrap().last().unwrap(),
+    );
+    let error = Plan::new(shown(&running.unwrap()), 2).unwrap_err().to_string();
+    assert!(error.contains("`nat.placement`") && error.contains("remove it"), "{error}");
+}
+
 fn is_rebuilt_after_each_change(placement: &str) {
     let pinning = |addresses| {
         small(addresses, &["10.1.0.0/24"]) + "subscribers.prefixes = ['100.64.0.0/10', '10.1.0.0/24']\n"

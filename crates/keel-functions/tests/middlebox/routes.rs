@@ -46,7 +46,10 @@ fn an_excluded_address_that_an_earlier_release_let_go_comes_back() {
         .unwrap()
         .replace(r#""released":[]"#, r#""released":["198.18.0.63"]"#);
     let plan = plan.with_policy(&serde_json::from_str(&stored).unwrap()).unwrap();
-    assert_eq!((routes(&plan).as_str(), plan.is_in_pool([198, 18, 0, 63].into())), ("198.18.0.0/24", false));
+    // That release announced the pieces around it.
+    let pieces = "198.18.0.0/27 198.18.0.32/28 198.18.0.48/29 198.18.0.56/30 198.18.0.60/31 198.18.0.62/32 198.18.0.64/26 198.18.0.128/25";
+    assert_eq!(routes(&plan), format!("198.18.0.0/24 {pieces}"));
+    assert!(!plan.is_in_pool([198, 18, 0, 63].into()));
     assert!(applied(&plan, &excluding).is_in_pool([198, 18, 0, 63].into()));
 }
 
@@ -80,6 +83,22 @@ fn a_route_outlasts_any_change_until_the_last_of_its_retired_addresses_is_releas
     let plan = released(&plan, "198.18.3.0/24");
     assert_eq!(routes(&plan), "198.18.2.0/24");
     assert!(!serde_json::to_string(plan.policy()).unwrap().contains("former_routes"));
+}
+
+#[test]
+fn what_format_16_announced_for_adjoining_pools_outlasts_the_upgrade_and_later_changes() {
+    let file =
+        "nat.pool = ['198.18.0.0/25']\nnat.pools = [{ name = 'b', addresses = ['198.18.0.128/25'] }]\n";
+    let new = founded(file);
+    assert_eq!(routes(&new), "198.18.0.0/25 198.18.0.128/25");
+    let upgraded = new.with_policy(&new.policy().clone().in_format(Format::of_runtime(16))).unwrap();
+    let changed = applied(&upgraded, &format!("{file}nat.exclude = ['198.18.0.9']"));
+    let retiring = released(&applied(&changed, "nat.pool = ['198.18.0.0/25']"), "198.18.0.200");
+    for plan in [&upgraded, &changed, &retiring] {
+        assert_eq!(routes(plan), "198.18.0.0/24 198.18.0.0/25 198.18.0.128/25");
+    }
+    assert!(!serde_json::to_string(applied(&upgraded, file).policy()).unwrap().contains("former_routes"));
+    assert_eq!(routes(&released(&retiring, "198.18.0.128/25")), "198.18.0.0/25");
 }
 
 #[test]
