@@ -64,10 +64,10 @@ pub fn server(host: u8, port: u16) -> SocketAddrV4 {
     SocketAddrV4::new(Ipv4Addr::new(198, 19, 0, host), port)
 }
 
-/// A name that no other lab on this machine has.
+/// A name that no other lab on this machine has. A test that was killed leaves its lab, and its process id comes round again.
 pub fn unique_name() -> String {
     static NEXT: AtomicUsize = AtomicUsize::new(0);
-    format!("test{}x{}", process::id(), NEXT.fetch_add(1, Ordering::Relaxed))
+    format!("test{}x{}x{:04x}", process::id(), NEXT.fetch_add(1, Ordering::Relaxed), rand::random::<u16>())
 }
 
 /// The namespaces, files and command lines that have a lab's name in them.
