@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::Slice;
 use crate::survival::OVERLOAD_SHARE;
 use crate::timeline::{BEFORE_FAULT, Phase, Timeline};
+use crate::workload::HostileKind;
 use crate::{Breaches, Conditions, Listing, MILLISECOND, Nanos, Record, Scenario, Survival, Verdict};
 
 /// All that can be told from the traffic and the middlebox's listings.
@@ -48,6 +49,9 @@ pub struct Findings {
     pub flows_unswept: u64,
     /// Hostile packets sent, by kind.
     pub hostile_sent: BTreeMap<String, u64>,
+    /// Packets of expired flows that were not sent, since an outage may have prolonged the flow. A run that withheld most
+    /// has not shown that flows expire, and misses `expired_sent`.
+    pub expired_withheld: u64,
     /// The run, step by step.
     #[serde(rename = "timeline")]
     pub points: Vec<Point>,
@@ -134,6 +138,8 @@ impl Findings {
         let worst = phases.iter().fold(PhaseFindings::default(), PhaseFindings::worse);
         missed.extend((survival.flows_with_probes_dropped > 0).then_some("probe_tries"));
         missed.extend((record.canaries < scenario.canaries.len()).then_some("canaries"));
+        let expired_sent = record.hostile.get(<&str>::from(HostileKind::Expired)).copied().unwrap_or(0);
+        missed.extend((record.expired_withheld > expired_sent).then_some("expired_sent"));
         let points = points(&record, timeline);
         let live = points.iter().filter(|point| point.at_s >= 0.0).map(|point| point.live_flows);
         let outage = |(slice, &span)| {
@@ -158,6 +164,7 @@ impl Findings {
             flows_unswept: record.unswept,
             breach_examples: record.examples,
             hostile_sent: record.hostile,
+            expired_withheld: record.expired_withheld,
             points,
         }
     }

@@ -112,6 +112,8 @@ pub struct Record {
     /// When a lane did not run. It read nothing then, and so not the answers to the other lanes' probes either.
     pub(crate) stalls: Vec<Range<Nanos>>,
     pub(crate) hostile: BTreeMap<String, u64>,
+    /// Packets of expired flows that were not sent, since an outage may have prolonged the flow.
+    pub(crate) expired_withheld: u64,
     pub(crate) subscribers_on_several_addresses: u64,
     /// How much of the schedule had not been reached when the run ended, in each lane that fell short.
     pub(crate) unreached: Nanos,
@@ -200,6 +202,7 @@ impl Record {
         self.drops.merge(other.drops);
         self.stalls.extend(other.stalls);
         other.hostile.into_iter().for_each(|(kind, count)| *self.hostile.entry(kind).or_default() += count);
+        self.expired_withheld += other.expired_withheld;
         self.subscribers_on_several_addresses += other.subscribers_on_several_addresses;
         self.unreached = self.unreached.max(other.unreached);
     }

@@ -26,8 +26,8 @@ const OUTAGE: Nanos = 500 * MILLISECOND;
 const CLOSE_IN_SHARD: Nanos = 50 * MILLISECOND;
 /// Shorter runs of losses add up, unless this many times their length passes between them.
 const FORGOTTEN_AFTER: Nanos = 4;
-/// How long after its last loss such an outage may be taken to end.
-const OUTAGE_ENDS_WITHIN: Nanos = 2 * SECOND;
+/// How long before its first loss such an outage may be taken to begin, and after its last to end.
+const OUTAGE_MARGIN: Nanos = 2 * SECOND;
 /// Places tried in search of a flow to aim at.
 const DRAWS: usize = 64;
 
@@ -43,25 +43,32 @@ struct Attack {
 struct Losses {
     /// The latest run of them.
     run: Range<Nanos>,
-    /// What was left of the earlier ones when it began.
+    /// What was left of the earlier ones when it began, and when the first of those began.
     carried: Nanos,
-    /// When the last run that may have been an outage ended.
-    outage_until: Option<Nanos>,
+    carried_from: Nanos,
+    /// The spans that may have been outages, in order.
+    outages: Vec<Range<Nanos>>,
 }
 
 impl Losses {
     /// One that begins `within` so long of the last belongs to the same run.
     fn note(&mut self, span: Range<Nanos>, within: Nanos) {
-        let Self { run, carried, outage_until } = self;
+        let Self { run, carried, carried_from, outages } = self;
         if span.start < run.end + within {
             run.end = run.end.max(span.end);
         } else {
             let so_far = (*carried + run.end - run.start).min(OUTAGE);
-            let is_forgotten = span.start - run.end >= FORGOTTEN_AFTER * so_far;
-            (*run, *carried) = (span, if is_forgotten { 0 } else { so_far });
+            if span.start - run.end >= FORGOTTEN_AFTER * so_far {
+                (*carried, *carried_from) = (0, span.start);
+            } else {
+                *carried = so_far;
+            }
+            *run = span;
         }
         if *carried + run.end - run.start >= OUTAGE {
-            *outage_until = Some(run.end + OUTAGE_ENDS_WITHIN);
+            let start = carried_from.saturating_sub(OUTAGE_MARGIN);
+            outages.pop_if(|last| last.start == start);
+            outages.push(start..run.end + OUTAGE_MARGIN);
         }
     }
 }
@@ -130,12 +137,17 @@ impl Hostility {
         self.shard_of.as_ref()?(Side::Outside, external.into())
     }
 
-    /// Whether the shard of an external address may still owe a `timeout` to its flows, for an outage.
-    fn is_in_grace(&self, address: u32, timeout: Nanos, at: Nanos) -> bool {
+    /// Whether a flow of an external address may still be live, though it `timed_out` after a silence of `timeout`.
+    /// An outage gives that again to the flows that were live when it began, and to no others.
+    fn is_in_grace(&self, address: u32, timed_out: Nanos, timeout: Nanos, at: Nanos) -> bool {
         let of_shard = self.shard_of(address).and_then(|shard| self.losses_of_shards.get(&shard));
-        let outage_until =
-            self.losses.get(&address).into_iter().chain(of_shard).filter_map(|it| it.outage_until).max();
-        outage_until.is_some_and(|until| at < until + timeout + EXPIRED_FOR.start)
+        let losses = self.losses.get(&address).into_iter().chain(of_shard);
+        let mut outages: Vec<_> = losses.flat_map(|it| &it.outages).collect();
+        outages.sort_unstable_by_key(|outage| outage.start);
+        let live_until = outages.into_iter().fold(timed_out, |until, outage| {
+            if outage.start < until { until.max(outage.end + timeout) } else { until }
+        });
+        at < live_until + EXPIRED_FOR.start
     }
 
     /// Takes note of a flow that has just timed out. If any of its packets was lost, the middlebox may rightly
@@ -226,7 +238,8 @@ impl Lane {
         let choices = older_than(EXPIRED_FOR.end)..older_than(EXPIRED_FOR.start);
         let (timed_out, timeout, packet) =
             expired[(!choices.is_empty()).then(|| self.random.random_range(choices))?];
-        if self.hostility.is_in_grace(packet.destination.0, timeout, at) {
+        if self.hostility.is_in_grace(packet.destination.0, timed_out, timeout, at) {
+            self.record.expired_withheld += 1;
             return None;
         }
         let expired_ms = (self.now.saturating_sub(timed_out) / MILLISECOND) as u32;

@@ -43,6 +43,33 @@ fn expired_flows_may_have_a_whole_timeout_again_only_after_an_outage() {
     assert_eq!(leaks_after(from_ref(&(5.0..7.0)), 0.0..0.0), 0);
 }
 
+#[test]
+fn an_outage_revives_no_flow_that_had_ended_before_it() {
+    let rig = Rig::new(EXPIRED_FOR_LONG);
+    let mut has_revived = false;
+    let findings = rig.judge(|nat, frame| {
+        if frame.is_in(10.0..12.0) {
+            return None;
+        }
+        if frame.is_in(12.0..18.0) && !std::mem::replace(&mut has_revived, true) {
+            nat.flows.values_mut().for_each(|flow| flow.expires = flow.expires.max(nanos(16.0)));
+        }
+        nat.forward(frame)
+    });
+    assert!(findings.breaches.leaked > 0);
+}
+
+#[test]
+fn a_run_that_withheld_most_packets_of_expired_flows_says_so() {
+    let judge = |outage: Range<f64>| {
+        Rig::new(EXPIRED_FOR_LONG)
+            .judge(|nat, frame| nat.forward(frame.clone()).filter(|_| !frame.is_in(outage.clone())))
+    };
+    let [short, long] = [15.0..16.0, 1.0..16.0].map(judge);
+    assert!(short.expired_withheld > 0 && !short.missed.contains("expired_sent"));
+    assert!(long.expired_withheld > long.hostile_sent["expired"] && long.missed.contains("expired_sent"));
+}
+
 const EXPIRED_FOR_LONG: &str = "hostile = [{ kind = 'expired', per_s = 100 }]\nphase = [{ seconds = 18 }]";
 
 /// How many packets leak through a NAT that forwards nothing in these `breaks`, and gives its flows a timeout again after the last.

@@ -167,7 +167,9 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
         .filter_map(|(name, count)| Some(format!("{count} {}", name.strip_prefix("drop_")?)));
     row("its own drops", drops.collect::<Vec<_>>().join(", "));
     let hostile = traffic.hostile_sent.iter().map(|(kind, count)| format!("{count} {kind}"));
-    row("hostile sent", hostile.collect::<Vec<_>>().join(", "));
+    let withheld =
+        (traffic.expired_withheld > 0).then(|| format!("and {} expired withheld", traffic.expired_withheld));
+    row("hostile sent", hostile.chain(withheld).collect::<Vec<_>>().join(", "));
     let listed = survival
         .listing_s
         .map_or(String::new(), |seconds| format!("{} listed in {seconds:.1} s, ", survival.flows_listed));
