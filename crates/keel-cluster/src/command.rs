@@ -46,6 +46,8 @@ pub enum Command {
     Ping(Vec<Suspect>),
     /// Drop the packets in these datagrams, should they come, and no others.
     Overdue(Vec<Overdue>),
+    /// Take so many times longer to probe all paths in turn.
+    SpreadProbes(usize),
 }
 
 impl Command {
@@ -67,7 +69,7 @@ impl Command {
             Self::DetectionTime(time) => engine.set_detection_time(time),
             Self::ParkFor(owners) => engine.park_for(owners),
             Self::UseFormat(format) => engine.use_format(format),
-            Self::Meet(_) | Self::Ping(_) | Self::Overdue(_) => {}
+            Self::Meet(_) | Self::Ping(_) | Self::Overdue(_) | Self::SpreadProbes(_) => {}
         }
     }
 }

@@ -18,6 +18,8 @@ use crate::Settings;
 const HEADROOM: u32 = 3;
 /// A late heartbeat counts for half as much after each stretch of this length.
 const HALF_LIFE: Duration = Duration::from_secs(15);
+/// Probes keep their full pace while the timeout is no longer than this many heartbeats.
+const BEATS_AT_FULL_PACE: u16 = 5;
 
 /// The timers that one node proposes, or those that are in force.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +49,11 @@ impl Timers {
     /// How much longer a node waits if others still hear the suspect. They may be about to agree, or the link to mend.
     pub fn link_wait(self) -> Duration {
         self.timeout() / 2
+    }
+
+    /// How many times longer the probes take to go round. A long timeout shows that servers or links are short of room.
+    pub(crate) fn probe_spread(self) -> usize {
+        self.timeout_ms.div_ceil(self.heartbeat_ms.saturating_mul(BEATS_AT_FULL_PACE).max(1)).max(1).into()
     }
 
     pub(crate) fn slower(self, other: Self) -> Self {

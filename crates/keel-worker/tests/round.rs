@@ -81,6 +81,7 @@ struct Queues {
     flushed: Vec<Time>,
     /// When it probed each worker of each peer.
     probed: BTreeMap<(NodeId, usize), Vec<Time>>,
+    full_size_probes: usize,
 }
 
 impl Queues {
@@ -161,7 +162,8 @@ impl Io for Queues {
 
     fn flush_wire(&mut self) {}
 
-    fn send_probe(&mut self, to: Member, worker: usize, _: &[u8], _: bool) {
+    fn send_probe(&mut self, to: Member, worker: usize, _: &[u8], is_full_size: bool) {
+        self.full_size_probes += usize::from(is_full_size);
         self.probed.entry((to.node, worker)).or_default().push(self.clock.get());
     }
 
@@ -265,6 +267,32 @@ fn an_idle_path_that_waits_for_its_turns_is_never_silent_for_a_hold() {
         let gaps = queues.probed.values().flat_map(|at| at.windows(2).map(|pair| pair[1].since(pair[0])));
         assert_eq!(gaps.max(), Some(longest));
     }
+}
+
+/// The small and the full-size probes that a worker sends in a turn, while it is wary of its new `peers`.
+fn probes_in_turn(peers: usize, spread: usize) -> (usize, usize) {
+    let mut queues = Queues::default();
+    let (function, store) = (|| Slow(queues.clock.clone()), || Store::new(100, HashKey([1, 2]), ()));
+    let mut network = Network::new(1, Settings::new(6), function, store);
+    let mut worker = Worker::new(network.engines.remove(0), 20 * MS, queues.now());
+    for peer in 1..=peers {
+        let peer = Registration::new(member(peer), "peer", "192.0.2.1:1".parse().unwrap(), 1);
+        worker.obey(queues.now(), keel_cluster::Command::Meet(peer));
+    }
+    worker.obey(queues.now(), keel_cluster::Command::SpreadProbes(spread));
+    for _ in 0..40 {
+        queues.clock.set(queues.now() + 20 * MS);
+        run_round(&mut worker, &mut queues);
+    }
+    assert_eq!(queues.probed.len(), peers);
+    let all: usize = queues.probed.values().map(Vec::len).sum();
+    ((all - queues.full_size_probes) / 40, queues.full_size_probes / 40)
+}
+
+#[test]
+fn a_large_cluster_sends_a_third_of_the_probes_when_they_are_spread_and_a_small_one_all() {
+    assert_eq!([probes_in_turn(47, 1), probes_in_turn(47, 3)], [(47, 16), (16, 6)]);
+    assert_eq!([probes_in_turn(3, 1), probes_in_turn(3, 3)], [(3, 3), (3, 3)]);
 }
 
 /// The owner's batches come at intervals, each a millisecond after it was sent. Then it dies, and the backup wakes a second later
