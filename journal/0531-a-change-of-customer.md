@@ -57,7 +57,6 @@ Three nodes with 1.7 million idle flows each, on four CPUs, in the `quick` profi
 The time of opening now overrules it in one direction: a flow that this owner opened after the change is never ended. A flow that only its far end keeps busy still outlives a late Stop, until the next prompt Start.
 To tell that apart takes the time of the subscriber's last packet, which every outbound packet would have to write and replicate.
 
-`keel flows kill`, `--rejudge` and blackholes still list flows and then end them, so a caller can keep a busy full-cone port open through one of those. They cannot use the handover, since a cluster without sessions has no groups.
-The lists of each shared port's flows, which every table has, would serve: to end a flow would then end the others of its port that the command has chosen too.
+`keel flows kill` and blackholes [shut a port first](0640-shutting-a-port.md), and so does a handover now.
 
 What the lists cost a cluster with sessions has not been counted in instructions.

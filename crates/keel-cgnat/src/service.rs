@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::net::IpAddr;
+use std::ops::ControlFlow;
 
 use keel_functions::{Flow, Layout, Middlebox, Narrow, Occupancy};
 use keel_node::admin::ShardFill;
@@ -77,5 +78,14 @@ impl<L: Layout> Service for Nat<L> {
             Some(judge) => function.end_forbidden(state, &judge.plan, flow),
             None => function.end(state, flow),
         }
+    }
+
+    fn next_flow_of(
+        function: &mut Middlebox<L>,
+        state: &mut StateOf<'_, Self>,
+        record: &Flow<L>,
+        step: usize,
+    ) -> ControlFlow<(), Option<Flow<L>>> {
+        function.next_flow_of(state, record, step)
     }
 }

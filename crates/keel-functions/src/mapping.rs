@@ -33,6 +33,8 @@ const IS_ON_DEMAND: u64 = 1 << 4;
 const IS_FOR_CALLER: u64 = 1 << 5;
 /// The forward's subscriber has asked for it, and it has a [`Lease`].
 const IS_LEASED: u64 = 1 << 6;
+/// Its flows are being ended, so it lets nobody in until its subscriber opens another.
+const IS_SHUT: u64 = 1 << 7;
 
 contents! {
     /// What a mapping or a permit has.
@@ -120,7 +122,7 @@ pub(crate) fn inviter<L: Layout>(
         return None;
     }
     let headers = &headers.ipv4()?;
-    let mapping = at(state, headers)?;
+    let mapping = at(state, headers).filter(|it| !it.is_shut_to_callers())?;
     let invitation = match mapping.filtering() {
         Filtering::AddressAndPortDependent => None,
         Filtering::AddressDependent => {
@@ -128,7 +130,9 @@ pub(crate) fn inviter<L: Layout>(
         }
         Filtering::EndpointIndependent => Some(mapping),
     };
-    invitation.filter(|it| middlebox.has_live_flow(state, it)).map(|record| record.inside())
+    invitation
+        .filter(|it| !it.is_shut_to_callers() && middlebox.has_live_flow(state, it))
+        .map(|record| record.inside())
 }
 
 /// The mapping of the port that a packet from outside is for, unless it rests.
@@ -220,6 +224,15 @@ impl<L: Layout> SharedPort<L> {
         self.contents().marks & NEEDS_FULL_REST != 0
     }
 
+    pub fn is_shut_to_callers(&self) -> bool {
+        self.contents().marks & IS_SHUT != 0
+    }
+
+    pub fn shut_to_callers(mut self, is: bool) -> Self {
+        self.contents_mut().marks = self.contents().marks & !IS_SHUT | if is { IS_SHUT } else { 0 };
+        self
+    }
+
     pub fn filtering(&self) -> Filtering {
         match self.contents().marks & (LETS_IN_CALLED | LETS_IN_ANYONE) {
             LETS_IN_CALLED => Filtering::AddressDependent,
@@ -277,6 +290,7 @@ fn count_in<L: Layout>(
     let mut sharing =
         found.map_or(Sharing::new(filtering), |slot| SharedPort::of(state.get(slot)).contents());
     (sharing.flows, sharing.deadline) = (sharing.flows + 1, state.now().after(KEEP));
+    sharing.marks &= !IS_SHUT;
     if filtering == Filtering::EndpointIndependent && flow.opener() == Side::Inside {
         sharing.note_call(*flow.as_ipv4().remote().ip());
     }
@@ -322,7 +336,7 @@ pub(crate) fn keep<L: Layout>(state: &mut State<'_, L>, slot: Slot, record: Flow
 
 /// The keys of a flow's mapping.
 #[inline(always)]
-fn mapping_of<L: Layout>(flow: &Flow<L>) -> Flow<L> {
+pub(crate) fn mapping_of<L: Layout>(flow: &Flow<L>) -> Flow<L> {
     keys_of(flow, Class::Mapping, ANYONE)
 }
 

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use ipnet::IpNet;
@@ -15,7 +16,7 @@ use keel_state::ShardId;
 use crate::admin::{Client, Filter, FoundFlow};
 use crate::config::{Config, parse_subscribers};
 use crate::output::{complain, fact, say};
-use crate::plan::read;
+use crate::plan::{read, within};
 use crate::process::block_on;
 
 /// A subscriber keeps a retired address, or an outdated mapping, if a flow opens there while the others are being ended.
@@ -61,9 +62,9 @@ impl Choice {
         Filter { subscriber, external, remote, protocol, resting, forbidden, forwards: false }.selection()
     }
 
-    /// Says which shards may have such flows.
-    fn shards(self, plan: &Plan) -> impl Fn(ShardId) -> bool + Copy + use<> {
-        let one = self.subscriber.filter(|prefix| plan.prefix_around(prefix.addr()).contains(prefix));
+    /// Says which shards may have such flows. A subscriber that `may_have_moved` may have left some in any.
+    fn shards(self, plan: &Plan, may_have_moved: bool) -> impl Fn(ShardId) -> bool + Copy + use<> {
+        let one = self.subscriber.filter(|it| !may_have_moved && plan.prefix_around(it.addr()).contains(it));
         let only = match (one.map(|one| one.addr()), self.external) {
             (Some(IpAddr::V4(inside)), _) => Some(plan.shard_of_subscriber(inside)),
             (Some(IpAddr::V6(address)), _) | (_, Some((IpAddr::V6(address), _))) => {
@@ -78,9 +79,21 @@ impl Choice {
     /// The same, by the cluster's plan if that is to be had. It only saves asking every shard.
     async fn locate(self, config: &Config) -> Result<(Client, impl Fn(ShardId) -> bool + use<>)> {
         let client = Client::find(config).await?;
-        let plan = client.plan(config).await.ok().inspect(|plan| self.suggest_external(plan));
-        let shards = plan.map(|plan| self.shards(&plan));
+        let shards = self.plan_and_shards(&client, config).await.ok().map(|(_, shards)| shards);
         Ok((client, move |shard| shards.is_none_or(|wanted| wanted(shard))))
+    }
+
+    async fn plan_and_shards(
+        self,
+        client: &Client,
+        config: &Config,
+    ) -> Result<(Arc<Plan>, impl Fn(ShardId) -> bool + Copy + use<>)> {
+        let in_force = client.0.plan(config).await?;
+        let plan = within(&*in_force).clone();
+        self.suggest_external(&plan);
+        let may_have_moved = self.subscriber.is_some() && client.may_owe_rejudge(in_force.policy()).await;
+        let shards = self.shards(&plan, may_have_moved);
+        Ok((plan, shards))
     }
 
     /// For an operator who has an address from a complaint, and would take an empty list to mean that it is unused.
@@ -99,14 +112,10 @@ impl Choice {
         );
         config.check_full_key()?;
         let client = Client::find(config).await?;
-        let plan = client.plan(config).await?;
-        self.suggest_external(&plan);
+        let (plan, shards) = self.plan_and_shards(&client, config).await?;
         if !consent.yes {
             let is_any =
-                show_count(&client, self.shards(&plan), &self.filter(false), &*config.common.plan, |_, _| {
-                    true
-                })
-                .await;
+                show_count(&client, shards, &self.filter(false), &*config.common.plan, |_, _| true).await;
             if consent.dry_run || !is_any {
                 return Ok(());
             }
@@ -123,7 +132,7 @@ impl Choice {
                 may_be_kept |=
                     ends_mappings && read(found.record).is_some_and(|it| plan.has_outdated_mapping(&it));
             };
-            let more = kill_each(&client, self.shards(&plan), &self.filter(false), note).await?;
+            let more = kill_each(&client, shards, &self.filter(false), note).await?;
             ended += more;
             if more == 0 || !is_retired && !may_be_kept {
                 break;
@@ -261,4 +270,18 @@ fn end(text: &str) -> Result<(IpAddr, Option<u16>), &'static str> {
     with_port
         .or_else(|_| text.parse().map(|address| (address, None)))
         .map_err(|_| "write 198.18.0.7 or 198.18.0.7:1024, or in IPv6 2001:db8::7 or [2001:db8::7]:1024")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_shard_is_asked_about_a_subscriber_that_may_have_moved() {
+        let settings = "subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = ['198.18.0.0/24']";
+        let plan = Plan::new(toml::from_str(settings).unwrap(), 4).unwrap();
+        let choice = Choice { subscriber: "100.64.0.7/32".parse().ok(), ..Choice::default() };
+        let asked = |has_moved| (0..4).map(ShardId).filter(|&it| choice.shards(&plan, has_moved)(it)).count();
+        assert_eq!([false, true].map(asked), [1, 4]);
+    }
 }

@@ -46,25 +46,34 @@ impl Filter {
 
     /// Whether a flow of this `shard` is to be listed.
     pub fn admits(&self, plan: &Plan, shard: ShardId, flow: &Flow<Wide>) -> bool {
-        let is = |end: SocketAddr| {
-            move |(address, port): (IpAddr, Option<u16>)| {
-                address == end.ip() && port.is_none_or(|port| port == end.port())
-            }
-        };
-        // `::/0` covers the addresses that stand in for realms' subscribers, but does not mean them.
-        let inside = flow.inside().ip();
-        let has_inside = |prefix: IpNet| {
-            prefix.contains(&inside) && Realm::behind(prefix).is_some() == Realm::behind(inside).is_some()
-        };
         // A port that was shared, or that was set aside, rests in a record that is no flow's.
         let is_listed = flow.is_flow() || flow.is_lease() || self.forwards && flow.is_forward();
         (if flow.is_resting() { self.resting } else { is_listed })
-            && self.subscriber.is_none_or(has_inside)
-            && self.external.is_none_or(is(flow.listed_ends()[1]))
-            && self.remote.is_none_or(|remote| flow.is_flow() && is(flow.remote())(remote))
+            && self.admits_port_of(flow)
+            && self.remote.is_none_or(|remote| flow.is_flow() && is(flow.remote(), remote))
             && (!self.forbidden || (flow.is_flow() || flow.is_lease()) && plan.forbids(shard, flow))
-            && self.protocol.is_none_or(|protocol| protocol == flow.protocol())
     }
+
+    /// Whether it admits every flow that a record [counts](Flow::counts_flows), or ever will. No forbidden one opens any more.
+    pub fn takes_all_of(&self, record: &Flow<Wide>) -> bool {
+        let remote = record.is_permit().then(|| (record.remote().ip(), None));
+        record.counts_flows() && !self.forbidden && self.remote == remote && self.admits_port_of(record)
+    }
+
+    fn admits_port_of(&self, record: &Flow<Wide>) -> bool {
+        // `::/0` covers the addresses that stand in for realms' subscribers, but does not mean them.
+        let inside = record.inside().ip();
+        let has_inside = |prefix: IpNet| {
+            prefix.contains(&inside) && Realm::behind(prefix).is_some() == Realm::behind(inside).is_some()
+        };
+        self.subscriber.is_none_or(has_inside)
+            && self.external.is_none_or(|external| is(record.listed_ends()[1], external))
+            && self.protocol.is_none_or(|protocol| protocol == record.protocol())
+    }
+}
+
+fn is(end: SocketAddr, (address, port): (IpAddr, Option<u16>)) -> bool {
+    address == end.ip() && port.is_none_or(|port| port == end.port())
 }
 
 /// A record of either layout, from the bytes that the runtime passes on.

@@ -15,7 +15,8 @@ impl Records for NodePlan {
         let unjudged = Filter { forbidden: filter.forbidden && !to_end, ..filter.clone() };
         Some(Box::new(move |shard, record| {
             read(record).is_some_and(|flow| {
-                if flow.has_former() { &unjudged } else { &filter }.admits(&self.plan, shard, &flow)
+                to_end && filter.takes_all_of(&flow)
+                    || if flow.has_former() { &unjudged } else { &filter }.admits(&self.plan, shard, &flow)
             })
         }))
     }

@@ -46,10 +46,3 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 }
-
-impl<L: Layout> Flow<L> {
-    /// Whether it is a mapping that PCP or NAT-PMP has made on an external address.
-    pub fn is_lease_on(&self, address: std::net::Ipv4Addr) -> bool {
-        self.is_lease() && *self.as_ipv4().external().ip() == address
-    }
-}

@@ -1,7 +1,7 @@
 //! An inside address goes to another customer: the last one's flows and leases end, and their ports rest where no inside end finds them.
 //!
 //! The work follows the [list](keel_state::Record::group) of that subscriber's records. New ones join its end, so a caller that gets in
-//! between two steps is reached too.
+//! between two steps is reached too. A mapping is [shut](super::shutting) meanwhile, or a flood of callers would outrun the work.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
@@ -9,8 +9,8 @@ use std::net::SocketAddrV4;
 use keel_state::{Bookmark, Side, Slot};
 
 use super::Middlebox;
-use crate::mapping::ForwardRecord;
-use crate::{Flow, FormerFlows, Layout, ROUNDING_MS, State, SubscriberId};
+use crate::mapping::{self, ForwardRecord, SharedPort};
+use crate::{Flow, FormerFlows, Layout, Narrow, ROUNDING_MS, State, SubscriberId};
 
 /// The calendar and the shard's clock are each rounded.
 const CLOCKS_MS: i64 = 4;
@@ -18,7 +18,7 @@ const CLOCKS_MS: i64 = 4;
 const MOST_PASSES: u8 = 3;
 
 /// One subscriber's, as far as it has come.
-pub struct Handover {
+pub struct Handover<L = Narrow> {
     subscriber: SubscriberId,
     former: FormerFlows,
     /// Whether it has left a flow that may be one of those, for want of knowing when that was opened.
@@ -29,9 +29,11 @@ pub struct Handover {
     needs_another: bool,
     /// The shared ports on which it has ended anything, each with its protocol.
     ports: BTreeSet<(u8, SocketAddrV4)>,
+    /// The mappings that are shut. The next customer may have flows on any, so each is opened again in the end.
+    shut: Vec<Flow<L>>,
 }
 
-impl Handover {
+impl<L> Handover<L> {
     /// For the shard that has that subscriber's flows.
     pub fn new(subscriber: SubscriberId, former: FormerFlows) -> Self {
         Self {
@@ -42,12 +44,13 @@ impl Handover {
             passes: 0,
             needs_another: false,
             ports: BTreeSet::new(),
+            shut: Vec::new(),
         }
     }
 
     /// Whether it needs no further step.
     pub fn is_done(&self) -> bool {
-        self.passes == MOST_PASSES
+        self.passes == MOST_PASSES && self.shut.is_empty()
     }
 
     /// The flows that are sure to have ended once it is done.
@@ -61,8 +64,12 @@ impl Handover {
 
 impl<L: Layout> Middlebox<L> {
     /// Takes one step, which sees to one record. It fails while the table is still one without room for sessions.
-    pub fn hand_over(&mut self, state: &mut State<'_, L>, handover: &mut Handover) -> Option<()> {
+    pub fn hand_over(&mut self, state: &mut State<'_, L>, handover: &mut Handover<L>) -> Option<()> {
         let subscriber = state.has_groups().then_some(handover.subscriber)?;
+        if handover.passes == MOST_PASSES {
+            handover.shut.pop().and_then(|it| self.shut(state, &it, false));
+            return Some(());
+        }
         if let Some(slot) = state.next_in_group(subscriber.to_bits(), &mut handover.bookmark) {
             let record_in =
                 |state: &State<'_, L>| state.peek(slot).copied().filter(|it| it.subscriber() == subscriber);
@@ -72,7 +79,14 @@ impl<L: Layout> Middlebox<L> {
                 handover.ports.extend(is_shared.then(|| port_of(&record)));
                 // One with many former connections has only been made overdue.
                 handover.needs_another |= is_shared || record.has_former();
+                if record.shares_port() {
+                    let found = self.shut(state, &mapping::mapping_of(&record), true);
+                    handover.shut.extend(found.filter(|(was_shut, _)| !was_shut).map(|(_, it)| *it));
+                }
             }
+            // An earlier owner may not have finished.
+            let is_shut = |it: &Flow<L>| it.counts_flows() && SharedPort::of(*it).is_shut_to_callers();
+            handover.shut.extend(record_in(state).filter(|it| handover.passes == 0 && is_shut(it)));
             if record_in(state).is_some_and(|it| self.is_unused_port(&it)) {
                 self.put_away(state, slot);
             }
@@ -85,7 +99,13 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// Whether the record in `slot` is a flow or a lease that is to end.
-    fn is_former(&self, state: &State<'_, L>, handover: &mut Handover, slot: Slot, record: &Flow<L>) -> bool {
+    fn is_former(
+        &self,
+        state: &State<'_, L>,
+        handover: &mut Handover<L>,
+        slot: Slot,
+        record: &Flow<L>,
+    ) -> bool {
         if record.is_resting() || !record.is_flow() && !record.is_lease() {
             return false;
         }

@@ -49,6 +49,7 @@ mod rules;
 mod sessions;
 mod settings;
 mod sharding;
+mod shutting;
 mod sleep;
 mod taps;
 mod tcp_blind;

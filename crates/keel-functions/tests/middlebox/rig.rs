@@ -214,7 +214,7 @@ impl<L: Layout> Rig<L> {
     }
 
     /// Takes up to the `most` steps, and returns how many.
-    pub fn hand_over(&mut self, shard: ShardId, handover: &mut Handover, most: usize) -> usize {
+    pub fn hand_over(&mut self, shard: ShardId, handover: &mut Handover<L>, most: usize) -> usize {
         let mut steps = 0;
         while steps < most && !handover.is_done() {
             self.pair.transact(shard, |function, state| {

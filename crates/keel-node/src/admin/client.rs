@@ -285,6 +285,11 @@ impl Client {
         self.list(owner, shard, &mut Cursor::new(false), request, &mut visit).await.is_some()
     }
 
+    /// Whether flows may be left that the `--rejudge` which made a `policy` is to end.
+    pub async fn may_owe_rejudge(&self, policy: &crate::function::Policy) -> bool {
+        policy.rejudge && self.statuses().await.iter().all(|it| it.rejudged < policy.version)
+    }
+
     /// Like [`flows`](Self::flows), but ends the flows.
     pub async fn kill_flows(
         &self,

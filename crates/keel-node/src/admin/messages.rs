@@ -177,6 +177,13 @@ pub struct NodeStatus {
     pub recent_drops: Vec<(super::Queue, u64)>,
     /// The ports' rest that it goes by.
     pub rest: Option<Duration>,
+    /// The latest version of the policy whose `--rejudge` it knows to be finished. It looks half a minute after the change, or later.
+    #[serde(
+        default,
+        skip_serializing_if = "keel_state::Since::<17>::omits",
+        deserialize_with = "keel_state::Since::<17>::read"
+    )]
+    pub rejudged: u64,
 }
 
 /// What decides whether a node could have larger tables.

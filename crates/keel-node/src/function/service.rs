@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::ops::ControlFlow;
 
 use keel_state::{BurstFunction, DerivedSize, NetworkFunction, Store, Transaction};
 
@@ -66,4 +67,15 @@ pub trait Service: 'static {
         record: &RecordOf<Self>,
         judge: Option<&Self::Plan>,
     ) -> bool;
+
+    /// A record that has been given to [`end`](Self::end) may be the way in for flows that have opened since the listing. This is
+    /// called for each `step` from 0 until it breaks, and any flow that it gives is ended too.
+    fn next_flow_of(
+        _function: &mut Self::Function,
+        _state: &mut StateOf<'_, Self>,
+        _record: &RecordOf<Self>,
+        _step: usize,
+    ) -> ControlFlow<(), Option<RecordOf<Self>>> {
+        ControlFlow::Break(())
+    }
 }

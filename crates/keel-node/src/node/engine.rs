@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use keel_state::{
@@ -11,6 +12,7 @@ use keel_state::{
 use twox_hash::XxHash3_64;
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::flows::Ending;
 use crate::admin::{Converted, CreditSeen, FlowPage, ShardCopy, ShardFill};
 use crate::function::{Plan, RecordOf, Service};
 
@@ -45,14 +47,8 @@ pub(super) trait AnyEngine {
     fn copy_out(&self, now: Time, shard: ShardId, from: Slot, most: usize) -> Option<FlowPage>;
     /// Rewrites some records of a shard that it owns in `format`, which the cluster has in use.
     fn convert(&mut self, now: Time, shard: ShardId, from: Slot, format: Format) -> Option<Converted>;
-    /// Ends a flow, if it still owns the shard. If the flow was live, returns a hash of its keys.
-    fn end(
-        &mut self,
-        now: Time,
-        shard: ShardId,
-        record: &[u8],
-        judge: Option<&dyn Plan>,
-    ) -> Option<Option<u64>>;
+    /// Takes one step of an `ending`, if it still owns the shard.
+    fn end(&mut self, now: Time, shard: ShardId, ending: &mut Ending) -> Option<()>;
 }
 
 /// The engine of one service, borrowed between two rounds.
@@ -191,18 +187,37 @@ impl<S: Service> AnyEngine for EngineOf<'_, S> {
         Some(Converted { records, next, arrangement })
     }
 
-    fn end(
-        &mut self,
-        now: Time,
-        shard: ShardId,
-        record: &[u8],
-        judge: Option<&dyn Plan>,
-    ) -> Option<Option<u64>> {
-        let record = RecordOf::<S>::read_from_bytes(record).expect("this engine copied it out");
-        let judge = judge.map(<dyn Plan>::downcast);
-        let was_live =
-            self.0.transact(now, shard, |function, state| S::end(function, state, &record, judge))?;
-        Some(was_live.then(|| hash_of_keys(&record)))
+    fn end(&mut self, now: Time, shard: ShardId, ending: &mut Ending) -> Option<()> {
+        let Ending { chosen, step, judge, page } = ending;
+        let (bytes, expires_in_ms) = chosen.front()?;
+        let record = RecordOf::<S>::read_from_bytes(bytes).expect("this engine copied it out");
+        let judge = judge.as_deref().map(<dyn Plan>::downcast);
+        let mut end = |engine: &mut Engine<S::Function>, flow: &RecordOf<S>, expires_in_ms| {
+            if engine.transact(now, shard, |function, state| S::end(function, state, flow, judge))? {
+                page.push(flow.as_bytes(), expires_in_ms);
+                page.ids.push(hash_of_keys(flow));
+            }
+            Some(())
+        };
+        if *step == 0 {
+            end(self.0, &record, *expires_in_ms)?;
+        }
+        let next = match judge {
+            Some(_) => ControlFlow::Break(()),
+            None => self
+                .0
+                .transact(now, shard, |function, state| S::next_flow_of(function, state, &record, *step))?,
+        };
+        *step += 1;
+        match next {
+            ControlFlow::Continue(Some(flow)) => {
+                let flow = S::listed(self.0.function(), self.0.store(shard)?, &flow);
+                end(self.0, &flow, 0)?;
+            }
+            ControlFlow::Continue(None) => {}
+            ControlFlow::Break(()) => (_, *step) = (chosen.pop_front(), 0),
+        }
+        Some(())
     }
 }
 

@@ -25,6 +25,7 @@ mod engine;
 mod etcd_damage;
 mod etcd_members;
 mod fencing;
+mod flows;
 mod founding;
 mod handle;
 mod http;
@@ -203,6 +204,7 @@ async fn serve(mut config: Config, function: Parts) -> Result<()> {
         fencing_faults: FencingFaults::default(),
         spares: spares.clone(),
         searched: Default::default(),
+        rejudged: Default::default(),
         kernel_drops,
         extension: extension.clone(),
     };

@@ -35,6 +35,9 @@ pub(super) async fn finish(config: Config, etcd: Etcd, introspection: Introspect
             let outcome = take_turn(&config, &etcd, &client, plan.policy())
                 .await
                 .inspect_err(|error| warn!(version, "{error:#}; this node will try again"));
+            if outcome.is_ok() {
+                introspection.rejudged.send_replace(version);
+            }
             waits_since = outcome.is_err().then(Instant::now);
         }
     }

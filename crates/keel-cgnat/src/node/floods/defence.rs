@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use keel_cluster::Registration;
-use keel_functions::{Flow, Layout, Middlebox, Plan};
+use keel_functions::{Layout, Middlebox, Plan};
 use keel_node::admin::Credentials;
 use keel_node::node::Handle;
 use keel_state::{Engine, Member};
@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use super::board::{Board, list};
-use crate::admin::{Hold, Holds};
+use crate::admin::{Filter, Hold, Holds};
 use crate::block_log::ask;
 use crate::config::Blackhole;
 use crate::config::Config;
@@ -89,7 +89,7 @@ impl Defence {
             self.board.state().troubles = troubles;
             self.cleared.retain(|it| announced.contains(it));
             for address in announced {
-                if !self.cleared.contains(&address) && self.end_flows::<L>(address).await.is_some() {
+                if !self.cleared.contains(&address) && self.end_flows(address).await.is_some() {
                     self.cleared.insert(address);
                 }
             }
@@ -200,17 +200,13 @@ impl Defence {
         outcome
     }
 
-    /// They would get no answer, and while they last their mappings keep new flows on the address. So do the mappings of PCP, which
-    /// therefore go first. `None` unless this node owns it.
-    async fn end_flows<L: Layout>(&self, address: Ipv4Addr) -> Option<()> {
-        let (shard, mut ended) = (within(&*self.node.plan()).shard_of_external(address)?, 0);
-        for is_on in [Flow::<L>::is_lease_on, Flow::<L>::is_live_on] {
-            let (is_on_it, mut found) = (move |flow: &Flow<L>| is_on(flow, address), Vec::new());
-            walk::records(&self.node, shard, walk::BETWEEN_PIECES, is_on_it, |_, flow| found.push(*flow))
-                .await?
-                .then_some(())?;
-            ended += walk::end(&self.node, shard, &found, Middlebox::end).await?;
-        }
+    /// They would get no answer, and while they last their mappings keep new flows on the address. So do the mappings of PCP.
+    /// `None` unless this node owns it.
+    async fn end_flows(&self, address: Ipv4Addr) -> Option<()> {
+        let plan = self.node.plan();
+        let selection = Filter { external: Some((address.into(), None)), ..Filter::default() }.selection();
+        let shard = within(&*plan).shard_of_external(address)?;
+        let ended = self.node.end_flows(shard, plan.chooser(&selection, true)?, walk::BETWEEN_PIECES).await?;
         info!(%address, ended, "the flows of a blackholed address have been ended");
         Some(())
     }

@@ -191,7 +191,7 @@ impl Tenure {
     }
 
     /// Returns them once they are done, and the backups know.
-    async fn hand_over<L: Layout>(&self, mut handovers: Vec<Handover>) -> Option<Vec<Handover>> {
+    async fn hand_over<L: Layout>(&self, mut handovers: Vec<Handover<L>>) -> Option<Vec<Handover<L>>> {
         let (&Self { ref node, shard, mark }, mut done) = (self, 0);
         while done < handovers.len() {
             let work = move |engine: &mut Engine<Middlebox<L>>, now| {

@@ -9,6 +9,7 @@ use crate::admin::{NodeView, Stall};
 /// The answer of a node that has no shard and no trouble.
 pub(in crate::admin) fn answer(view: NodeView) -> NodeStatus {
     NodeStatus {
+        rejudged: 0,
         view,
         memory: Default::default(),
         lacks: Vec::new(),

@@ -3,7 +3,6 @@
 mod checks;
 mod conversion;
 mod evidence;
-mod flows;
 mod readers;
 
 use std::ops::Deref;
@@ -51,6 +50,8 @@ pub(super) struct Introspection {
     pub fencing_faults: FencingFaults,
     pub spares: Spares,
     pub searched: watch::Sender<Option<SearchedShards>>,
+    /// See [`NodeStatus::rejudged`].
+    pub rejudged: watch::Sender<u64>,
     pub kernel_drops: KernelDrops,
     pub extension: Arc<dyn Extension>,
 }
@@ -125,10 +126,12 @@ impl Introspection {
         view.etcd_is_behind |= self.plan.is_lost_from_etcd();
         let node = view.me.name.clone();
 
+        let rejudged = *self.rejudged.borrow();
         let mut status = NodeStatus {
             view,
             // Each worker has it by the time that it answers below.
             policy: self.plan.get().policy().version,
+            rejudged,
             file: self.own_file.standing(),
             etcd_damage: self.etcd_damage.warnings(),
             etcd_members: self.etcd_members.states(&self.etcd),
