@@ -140,22 +140,77 @@ fn delivered(rig: &mut Rig, pieces: &[Vec<u8>]) -> Vec<(u8, u8)> {
     last.map(|(_, it)| (it[19], it[it.len() - 1])).collect()
 }
 
+/// A datagram with no checksum for each of two subscribers.
+fn unchecked_datagrams(rig: &mut Rig) -> [Vec<u8>; 2] {
+    [1, 2].map(|n| {
+        let mut datagram = udp_with(SERVER, rig.open(subscriber(n, 1)).unwrap(), &[n as u8; 2000]);
+        datagram[26..28].fill(0);
+        datagram
+    })
+}
+
+fn halves(packet: &[u8], identification: u16) -> [Vec<u8>; 2] {
+    [piece(packet, identification, 0, 1400), piece(packet, identification, 1400, 2008)]
+}
+
 #[test]
-fn an_orphan_with_no_checksum_is_given_up_once_its_sender_has_sent_its_address_64_more_fragments() {
+fn an_orphan_with_no_checksum_is_given_up_once_a_sender_that_repeats_has_sent_64_more_fragments() {
     for (others, is_same_sender, is_kept) in [(63, true, true), (64, true, false), (500, false, true)] {
-        let mut rig = Rig::new("");
-        let [mut one, mut other] =
-            [1, 2].map(|n| udp_with(SERVER, rig.open(subscriber(n, 1)).unwrap(), &[n as u8; 2000]));
-        [&mut one, &mut other].into_iter().for_each(|it| it[26..28].fill(0));
-        let between = edit_ip(&one, |ip| ip.source[3] += u8::from(!is_same_sender));
-        rig.outcome(Outside, &piece(&one, 0, 1400, 2008));
-        (1..=others).for_each(|n| _ = rig.outcome(Outside, &piece(&between, n, 0, 1400)));
-        let (rest, due) = match is_kept {
-            true => (vec![piece(&one, 0, 0, 1400)], (1, 1)),
-            false => (vec![piece(&other, 0, 0, 1400), piece(&other, 0, 1400, 2008)], (2, 2)),
-        };
-        assert_eq!(delivered(&mut rig, &rest), [due], "after {others} others");
+        for is_interleaved in [false, true] {
+            let mut rig = Rig::new("");
+            let [one, other] = unchecked_datagrams(&mut rig);
+            let ([a, b], [c, d]) = (halves(&one, 999), halves(&other, 999));
+            delivered(&mut rig, &if is_interleaved { vec![a, c] } else { vec![a, b, c, d] });
+            let between = edit_ip(&one, |ip| ip.source[3] += u8::from(!is_same_sender));
+            rig.outcome(Outside, &piece(&one, 0, 1400, 2008));
+            (1..=others).for_each(|n| _ = rig.outcome(Outside, &piece(&between, n, 0, 1400)));
+            let (rest, due) = match is_kept {
+                true => (vec![piece(&one, 0, 0, 1400)], (1, 1)),
+                false => (halves(&other, 0).to_vec(), (2, 2)),
+            };
+            assert_eq!(delivered(&mut rig, &rest), [due], "after {others} others");
+        }
     }
+}
+
+/// The network copies one datagram, and the counter then comes round in half a second.
+#[test]
+fn a_sender_that_repeats_no_identification_soon_needs_no_checksum_for_distant_fragments() {
+    let mut rig = Rig::new("");
+    let datagrams = unchecked_datagrams(&mut rig);
+    (0..2).for_each(|_| assert_eq!(delivered(&mut rig, &halves(&datagrams[0], 7)), [(1, 1)]));
+    for (datagram, n) in [(&datagrams[1], 2), (&datagrams[0], 1)] {
+        rig.wait(0.5);
+        let (firsts, lasts): (Vec<_>, Vec<_>) = (0..500).map(|it| halves(datagram, it).into()).unzip();
+        delivered(&mut rig, &lasts);
+        rig.wait(0.09);
+        assert_eq!(delivered(&mut rig, &firsts), [(n, n); 500]);
+    }
+}
+
+/// Each of two sockets has a counter, and the second's goes from far behind to far ahead. Other traffic lies between their datagrams.
+#[test]
+fn counters_that_cross_mix_no_datagrams() {
+    let mut rig = Rig::new("");
+    let [one, other] = unchecked_datagrams(&mut rig);
+    for turn in 0..80 {
+        let lost = usize::from(turn % 3 == 0);
+        let mut pieces = halves(&one, 1040 + turn)[lost..].to_vec();
+        pieces.extend((0..40).flat_map(|n| halves(&one, 5000 + 40 * turn + n)));
+        pieces.extend(halves(&other, 1000 + 2 * turn));
+        assert!(delivered(&mut rig, &pieces).iter().all(|(to, last)| to == last), "in turn {turn}");
+        rig.wait(0.02);
+    }
+}
+
+/// Without its last fragment, this is also the history of one datagram whose fragments were reordered.
+#[test]
+#[should_panic = "a neighbour's bytes"]
+fn open_bug_an_orphan_with_no_checksum_joins_no_datagram_that_follows_at_once() {
+    let mut rig = Rig::new("");
+    let [one, other] = unchecked_datagrams(&mut rig);
+    let pieces = [&halves(&one, 0)[1..], &halves(&other, 0)].concat();
+    assert_eq!(delivered(&mut rig, &pieces), [(2, 2)], "a neighbour's bytes");
 }
 
 /// The words of the two payloads have the same sum, so the checksum would let them mix.

@@ -5,16 +5,18 @@
 //!
 //! Subscribers share an address, so an *orphan*, whose datagram has lost another fragment, has the identity of a neighbour's datagram
 //! sooner or later. Two things keep it out of that: a joined datagram must pass any checksum that it has, and a [distant](DISTANCE) fragment
-//! joins no others, unless it comes soon and the datagram has a checksum.
+//! joins no others, unless it comes soon. Without a checksum, its sender must also be one that has not been seen to [repeat](repeats) identifications.
+
+mod repeats;
 
 use std::collections::BTreeMap;
-
 use std::hash::{BuildHasher, Hasher, RandomState};
 
 use hashbrown::HashTable;
 use keel_packet::fragment::{self, Fragment, Identity, Integrity, Marks};
 use keel_state::{ShardTime, Tally};
 
+use self::repeats::Repeats;
 use crate::{DropReason, Note, Realm};
 
 /// When this is full the oldest datagram is given up. A flood so shortens the time that fragments may be apart, and
@@ -76,6 +78,7 @@ struct Series {
 pub(crate) struct Reassembly {
     partials: HashTable<Partial>,
     series: HashTable<Series>,
+    repeats: Repeats,
     /// The hash of each partial.
     by_age: BTreeMap<u64, u64>,
     /// Secret, since senders choose the keys. Nothing iterates over the tables, so no run depends on it.
@@ -110,16 +113,26 @@ impl Reassembly {
         let mut partial = earlier
             .filter(|partial| !is_stale(partial))
             .unwrap_or_else(|| self.begin(key, hashes, (now, count)));
+        let earlier_is_recent = now.millis_since(partial.seen.0) <= REORDERED_MS;
         (partial.is_distant, partial.seen) = (partial.is_distant || is_distant(&partial), (now, count));
         let waited = partial.pieces.len();
-        partial.add(fragment).inspect_err(|_| notes.add(Note::DropFragment, waited))?;
+        partial.add(fragment).inspect_err(|_| {
+            notes.add(Note::DropFragment, waited);
+            if earlier_is_recent {
+                self.repeats.note_repeat(now, series_hash);
+            }
+        })?;
         notes.add(Note::DropFragment, (partial.pieces.len() == waited).into());
         if partial.is_complete() {
             let is_distant = partial.is_distant;
+            let opening = partial.pieces[0].1.first_chunk().copied().unwrap_or_default();
             let whole = partial.join();
             let may_be_mixed = whole.as_ref().is_ok_and(|it| match fragment::integrity(&it.packet) {
                 Integrity::Sound => false,
-                Integrity::Unchecked => is_distant,
+                Integrity::Unchecked => {
+                    self.repeats.note_joined(now, hashes, opening);
+                    is_distant && self.repeats.has(now, series_hash)
+                }
                 Integrity::Damaged => true,
             });
             if !may_be_mixed {
