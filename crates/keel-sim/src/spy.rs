@@ -332,8 +332,8 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.is_hit_by(record, cut)
     }
 
-    fn unanswered_by(&self, record: &Flow<L>) -> Option<Side> {
-        self.middlebox.unanswered_by(record)
+    fn unanswered_since(&self, record: &Flow<L>) -> Option<(Side, keel_state::ShardTime)> {
+        self.middlebox.unanswered_since(record)
     }
 
     fn may_sleep(&self, record: &Flow<L>) -> bool {

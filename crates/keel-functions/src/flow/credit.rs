@@ -1,8 +1,11 @@
 //! By how much faults have put off a flow's deadline since its last packet (rule 9). The deadline alone no longer says when that was.
 //!
 //! It is kept in bits that the count of packets does not use. No packet clears them, since the deadline says whether they hold.
+//!
+//! A flow that opens while a router is lost is given no time for that, and so notes when it opened.
 
-use keel_state::ShardTime;
+use keel_packet::Protocol;
+use keel_state::{ShardTime, Side};
 
 use super::{Flow, Layout};
 use crate::tcp::Flight;
@@ -30,6 +33,24 @@ impl<L: Layout> Flow<L> {
             self.packets = self.packets & !CREDIT | u64::from(encode(credit_ms)) << SHIFT;
         }
         self.with_deadline(deadline)
+    }
+
+    /// For a flow that has had only its first packet. A record that has no such time has zeros in its place.
+    #[inline(always)]
+    pub(crate) fn note_opening(&mut self, now: ShardTime) {
+        let (callee, time) = (self.opener().opposite(), now.0.max(1));
+        match self.is(Protocol::Tcp) {
+            true => self.tcp.keep_until_answer(callee, time),
+            false => self.silence_mut().opened_at = time,
+        }
+    }
+
+    /// The side that has never answered, and the time that was noted.
+    pub(crate) fn unanswered_since(&self) -> Option<(Side, ShardTime)> {
+        let callee = self.opener().opposite();
+        let time = if self.is(Protocol::Tcp) { self.tcp.end_of(callee) } else { self.silence().opened_at };
+        let is_alone = self.is_flow() && !self.has_former();
+        (is_alone && !self.is_answered() && time != 0).then_some((callee, ShardTime(time)))
     }
 }
 

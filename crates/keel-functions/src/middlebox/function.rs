@@ -93,9 +93,8 @@ impl<L: Layout> NetworkFunction for Middlebox<L> {
         self.crosses(record, cut)
     }
 
-    fn unanswered_by(&self, record: &Flow<L>) -> Option<Side> {
-        let is_alone = record.is_flow() && !record.has_former();
-        (is_alone && !record.is_answered()).then(|| record.opener().opposite())
+    fn unanswered_since(&self, record: &Flow<L>) -> Option<(Side, ShardTime)> {
+        record.unanswered_since()
     }
 
     fn may_sleep(&self, record: &Flow<L>) -> bool {

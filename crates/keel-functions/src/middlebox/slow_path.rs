@@ -310,6 +310,10 @@ impl<L: Layout> Middlebox<L> {
         packet: &[u8],
     ) -> Result<(), DropReason> {
         self.count(flow, self.plan.timeouts_of(flow), state.now(), side, headers);
+        if known.is_none_or(|it| it.sequel == Sequel::Opens) && state.lacks_routes() {
+            std::hint::cold_path();
+            flow.note_opening(state.now());
+        }
         let Some(slot) = place.slot() else {
             return state.insert(&{ *flow }).map(drop).ok_or(DropReason::TableFull);
         };

@@ -376,6 +376,31 @@ fn a_flow_that_was_only_tried_while_its_router_was_lost_gets_no_time_back() {
     assert_eq!(rig.outbound(&udp(port(3), SERVER)), Ok(tried[1]));
 }
 
+/// Each sends again just before the router returns. The second was opened while it was lost for an earlier time.
+#[test]
+fn only_the_time_of_its_opening_shows_that_a_flow_was_only_tried() {
+    for is_tcp in [false, true] {
+        let mut rig = Rig::new("");
+        let ask = |n| if is_tcp { Tcp::syn(5).between(port(n), SERVER) } else { udp(port(n), SERVER) };
+        let answer = |to| if is_tcp { Tcp::syn(9).ack(6).between(SERVER, to) } else { udp(SERVER, to) };
+        let mut externals = Vec::new();
+        for (n, is_lost) in [(1, false), (2, true), (2, false), (3, true)] {
+            rig.pair.set_cuts(&Vec::from_iter(is_lost.then(|| Cut::of_side(Side::Outside))));
+            rig.wait(5.0);
+            externals.push(rig.outbound(&ask(n)).unwrap());
+        }
+        externals.dedup();
+        rig.wait(5.0);
+        (1..=3).for_each(|n| _ = rig.outbound(&ask(n)).unwrap());
+        rig.take_over();
+        (0..2).for_each(|_| rig.wait(200.0));
+        rig.pair.set_cuts(&[]);
+        rig.wait(10.0);
+        let is_let_in = Vec::from_iter(externals.iter().map(|&it| rig.inbound(&answer(it)).is_ok()));
+        assert_eq!(is_let_in, [true, true, false], "TCP: {is_tcp}");
+    }
+}
+
 #[test]
 fn a_later_fault_wakes_no_dormant_flow_unless_it_is_a_partition_that_began_in_its_life() {
     for cut in [None, Some(routes(Side::Outside, "0.0.0.0/0")), Some(Cut::Partition)] {

@@ -180,7 +180,7 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         fn longest_idle_timeout(&self) -> Option<Timeout>;
         fn fixed_lifetime(&self, record: &F::Record) -> Option<std::time::Duration>;
         fn is_hit_by(&self, record: &F::Record, cut: &keel_state::Cut) -> bool;
-        fn unanswered_by(&self, record: &F::Record) -> Option<Side>;
+        fn unanswered_since(&self, record: &F::Record) -> Option<(Side, keel_state::ShardTime)>;
         fn may_sleep(&self, record: &F::Record) -> bool;
         fn frees_room_at(&self, derived: &F::Derived, record: &F::Record) -> Option<keel_state::ShardTime>;
         fn is_short_of_room(&self, derived: &F::Derived, records: usize) -> bool;

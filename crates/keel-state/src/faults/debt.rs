@@ -52,18 +52,13 @@ impl Fault {
         self.is_endless() || deadline.millis_since(self.start) >= 0 && self.hits(function, record)
     }
 
-    /// Whether a record has never been answered, and sent its last packet into this fault, which went on until `end`. Flows go on opening
+    /// Whether a record has never been answered, and sent even its first packet into this fault, which went on until `end`. Flows go on opening
     /// while a router is lost, so those of many timeouts would otherwise be live together. In a streak, the first second may have had gaps.
-    pub fn was_only_tried<F: NetworkFunction>(
-        &self,
-        function: &F,
-        record: &F::Record,
-        (deadline, timeout): (ShardTime, Timeout),
-        end: ShardTime,
-    ) -> bool {
-        matches!(self.cut, Some(Cut::Routes(side, _)) if function.unanswered_by(record) == Some(side))
-            && !deadline.is_credited()
-            && end.age_of(deadline.minus_millis(timeout.millis())) + KNOWN_MS < self.lost_ms
+    fn was_only_tried<F: NetworkFunction>(&self, function: &F, record: &F::Record, end: ShardTime) -> bool {
+        let Some(Cut::Routes(lost, _)) = self.cut else { return false };
+        function.unanswered_since(record).is_some_and(|(side, since)| {
+            side == lost && end.0.wrapping_sub(since.0) < self.lost_ms.saturating_sub(KNOWN_MS)
+        })
     }
 }
 
@@ -86,7 +81,7 @@ impl Debt {
         timeout: Timeout,
     ) -> ShardTime {
         let caught = self.ended.iter().filter(|it| it.has_caught(function, record, deadline));
-        let caught = caught.filter(|it| !it.was_only_tried(function, record, (deadline, timeout), self.end));
+        let caught = caught.filter(|it| !it.was_only_tried(function, record, self.end));
         let Some(longest) = caught.max_by_key(|it| it.lost_ms) else { return deadline };
         let whole = self.end.after(timeout.min(Timeout::MAX));
         if longest.is_endless() {

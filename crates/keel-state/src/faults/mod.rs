@@ -302,6 +302,11 @@ impl Faults {
         stop.into_iter().chain(self.cuts.iter().filter_map(cut))
     }
 
+    #[inline(always)]
+    pub fn lacks_routes(&self) -> bool {
+        self.cuts.iter().any(|it| matches!(it.cut, Cut::Routes(..)))
+    }
+
     /// Whether any record may outlive its deadline.
     #[inline]
     pub fn matter(&self, now: ShardTime) -> bool {

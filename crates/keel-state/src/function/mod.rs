@@ -118,8 +118,9 @@ pub trait NetworkFunction {
         cut.is_of_whole_side()
     }
 
-    /// The side that such a record has only sent packets to, and never had one from. It gets no time back if it was sending into a lost router there.
-    fn unanswered_by(&self, _record: &Self::Record) -> Option<Side> {
+    /// For such a record that opened [while a router was lost](Transaction::lacks_routes): the side that it has never had a packet from, and when
+    /// it opened. It gets no time back for a router that was lost on that side all the while.
+    fn unanswered_since(&self, _record: &Self::Record) -> Option<(Side, ShardTime)> {
         None
     }
 
