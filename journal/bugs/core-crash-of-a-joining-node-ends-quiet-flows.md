@@ -1,6 +1,6 @@
 # The crash of a joining node ends quiet flows
 
-**Open.**
+**Mended.**
 
 **Found by** an independent test of faults on full tables. A node returns, and dies again before it has been given a shard. The connections whose keepalive it swallowed are gone.
 
@@ -9,6 +9,11 @@
 - Expected: A connection whose keepalive was lost is dormant when its next one comes, and goes on, as in the control.
 - Got: No flow is dormant, and those connections are reset.
 
-**Cause**, by reading. `Engine::adopt` in keel-state/src/engine/roles.rs calls `note_failover` only for an entry whose cause is a failover. The death of a node that holds no shard changes no entry, though the routers send it their share of every shard's packets until BFD notices.
+**Cause.** In 0.3.0, flows slept only after a failover, and the death of a node that holds no shard changes no entry. [Faults by their own records](../0520-faults-by-their-own-records.md) made any node that falls silent a fault, if it had said that it was ready.
+That left a race. A node says so once it has BFD on both sides, but one router sends it packets as soon as their own session is up. With that first change alone the case passed in most runs.
 
-**Test.** `core-crash-of-a-joining-node-ends-quiet-flows`, which is expected to fail, in `open-bugs/cases`.
+**Fix.** The silence of any node that is not draining is a fault, ready or not.
+
+**Test.** `fault_records::so_is_one_that_has_no_replica_and_still_awaits_some_of_its_routers`, which failed without the fix.
+
+**Cost.** Flows also sleep after the crash of a node that really was out of the routes.

@@ -1,7 +1,7 @@
 //! Tells the workers of every fault that may have lost a packet of any shard, whether or not it changes the map (rule 9).
 //!
 //! The routers send each node packets of all shards, and go on doing so until they notice that it has failed. So flows sleep whenever a node
-//! that was in the routes falls silent, leaves them unasked or loses a router, and whenever a path to this node dies.
+//! that may be in the routes falls silent, leaves them unasked or loses a router, and whenever a path to this node dies.
 //! One that only loses some is left out, since its grade comes and goes for as long as it does.
 
 use std::collections::BTreeSet;
@@ -21,7 +21,7 @@ const NOTABLE_SILENCE: Duration = Duration::from_millis(200);
 pub(super) struct Trouble {
     /// Whether the workers are yet to be told of some.
     pub is_new: bool,
-    /// The nodes that were taking packets at the last plan, with this one.
+    /// The nodes that may have been taking packets at the last plan, with this one.
     drawing: BTreeSet<NodeId>,
     /// See [`View::lost_sessions`].
     pub lost_sessions: u8,
@@ -65,7 +65,9 @@ impl Control {
     /// Looks for nodes that have stopped taking packets.
     pub(super) fn review_trouble(&mut self, now: Time) {
         let patience = NOTABLE_SILENCE + self.detector.turn();
-        let peers = self.detector.in_contact().filter(|it| it.view.draws_packets());
+        // One that is not yet ready may have sessions with some of its routers.
+        let may_draw = |it: &&Peer| it.view.draws_packets() || !self.members.is_draining(it.member.node);
+        let peers = self.detector.in_contact().filter(may_draw);
         let peers = peers.filter(|it| now.since(it.heard_at) < patience).map(|it| it.member.node);
         let drawing: BTreeSet<_> = peers.chain(self.draws_packets().then_some(self.me.node)).collect();
         let is_planned = |node| {

@@ -63,6 +63,20 @@ fn assert_told(cluster: &Cluster, nodes: &[usize], span: &Range<Time>) {
 
 #[test]
 fn a_zone_that_had_no_links_was_in_no_partition_however_they_return() {
+    let_zones_return(cluster);
+}
+
+#[test]
+#[should_panic = "told of"]
+fn open_bug_a_returning_zone_was_in_no_partition_before_the_upgrade_is_finished() {
+    let_zones_return(|nodes| {
+        let mut cluster = Cluster::new(nodes, 2, 3 * nodes);
+        cluster.without_beacons = Vec::from_iter(0..nodes);
+        cluster
+    });
+}
+
+fn let_zones_return(cluster: fn(usize) -> Cluster) {
     for (nodes, apart_ms) in [(6, 0), (6, 40), (12, 0), (12, 15), (12, 200), (20, 3)] {
         let (mut cluster, all) = (cluster(nodes), Vec::from_iter(0..nodes));
         let (others, zone) = all.split_at(nodes - nodes / 3);
@@ -209,4 +223,19 @@ fn a_silent_node_is_trouble_long_before_a_long_failure_timeout() {
     cluster.dead.push(3);
     cluster.run(280);
     assert_eq!(BTreeSet::from_iter(cluster.troubles), [0, 1, 2].into());
+}
+
+/// A router sends it packets as soon as their own session is up, which can be a second before that of the other side.
+#[test]
+fn so_is_one_that_has_no_replica_and_still_awaits_some_of_its_routers() {
+    for nodes in [3, 12] {
+        let mut cluster = cluster(nodes);
+        cluster.add_node();
+        cluster.nodes[nodes].set_routers(Routers::Awaited);
+        cluster.run(200);
+        assert_eq!(cluster.troubles, [0; 0]);
+        cluster.dead.push(nodes);
+        cluster.run(280);
+        assert_eq!(BTreeSet::from_iter(cluster.troubles), (0..nodes).collect());
+    }
 }
