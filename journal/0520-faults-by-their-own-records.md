@@ -45,4 +45,4 @@ These were weighed again, and none was built.
 | Two silent nodes are cut off, with no beacons, and take packets | They are dead | If sleepers kept their room for that, a dead zone would fill every table within a few timeouts, and refuse all new flows until it was declared gone |
 | A router that has said AdminDown has lost its routes | Its flows are idle | An echo shows that it forwards to the node, and not that it has routes for the subscribers |
 
-One is no such case, and is still open: a router with BFD but no BGP session. It could count as lost while no node has a session and none gets its packets, but the workers tell of a router's packets only while its BFD is down.
+A router with BFD but no BGP session was no such case, and is [since mended](bugs/bgp-router-without-sessions-gives-no-time-back.md).

@@ -9,7 +9,7 @@ The independent check of the promises cut the links between the nodes and the ro
 **Fix.** When BFD goes down or up, the node sends a keepalive, and ends the session unless the router sends any segment within a second. The routes are back in 0.5 s with BIRD and 2.0 s with FRR, where BIRD's took 26.6 s (one run each).
 A router with BFD but no session counts as one that may be sending nothing, so flows that time out meanwhile sleep.
 
-They do not get that time back. For that the router would have to count as lost, and the workers tell of a router's packets only while its BFD is down. One that had static routes too would then hold every flow open for good.
+They do not get that time back. For that the router would have to count as lost, and the workers tell of a router's packets only while its BFD is down. One that had static routes too would then hold every flow open for good. That is [since mended](bgp-router-without-sessions-gives-no-time-back.md).
 
 **The first try** ended the session whenever BFD went down, as RFC 5882 has it, and connected at once when it returned. After a pause of the node, old BFD packets made that three sessions in 100 ms.
 FRR 8.4 then never brought BFD up for that neighbour again, in three runs of three. With the fix above, 12 pauses did no harm.

@@ -103,7 +103,8 @@ impl Node {
             true => Worker::Wide(LoneWorker::new(&config, member)?.into()),
             false => Worker::Narrow(LoneWorker::new(&config, member)?.into()),
         };
-        let next_hops = vec![NextHop { mac: Some(ROUTER_MAC), up: true, discriminator: 1 }; 4];
+        let next_hops =
+            vec![NextHop { mac: Some(ROUTER_MAC), up: true, discriminator: 1, lacks_bgp: false }; 4];
         either!(&worker, it => it.set_next_hops(next_hops));
         cards.iter_mut().for_each(Cards::wait_for_node);
         Ok(Self { config, member, worker, cards })

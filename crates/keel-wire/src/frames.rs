@@ -16,6 +16,8 @@ pub struct NextHop {
     pub mac: Option<Mac>,
     /// Whether the BFD session with it is up.
     pub up: bool,
+    /// Whether that is up, and a BGP session that should be is not.
+    pub lacks_bgp: bool,
     /// This node's in that session, which only the router and the other nodes have been told.
     pub discriminator: u32,
 }

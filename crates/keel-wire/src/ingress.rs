@@ -143,7 +143,7 @@ impl Ingress {
         for (macs, side, is_ipv6) in lists {
             for (mac, (number, hop)) in macs.iter_mut().zip(&mut hops) {
                 *mac = hop.mac;
-                if let (Some(mac), false) = (hop.mac, hop.up) {
+                if let Some(mac) = hop.mac.filter(|_| !hop.up || hop.lacks_bgp) {
                     self.senders.watch(number, side, is_ipv6, mac);
                 }
             }

@@ -249,6 +249,11 @@ impl LinkCheck {
         }
     }
 
+    /// Whether echoes used to come back, and none of the latest has.
+    pub fn has_fallen_silent(&self) -> bool {
+        self.least_round_trip.is_some() && !self.rounds.iter().rev().take(LATEST).any(Round::is_back)
+    }
+
     pub fn is_avoided(&self) -> bool {
         self.bad_at.is_some()
     }

@@ -87,7 +87,7 @@ struct Neighbour {
     signs: Signs,
     /// Its [name among the nodes](Forwarding::senders).
     tag: u32,
-    /// As of the last [check](Neighbours::check_links), if BFD is down.
+    /// As of the last [check](Neighbours::check_links), if BFD or BGP is down.
     standing: Standing,
     link: LinkCheck,
     bgp: Option<Speaker>,
@@ -358,7 +358,8 @@ impl Neighbours {
     fn check_routes(&mut self, now: Time, usual: Option<RouterLoss>) -> u8 {
         for it in &mut self.neighbours {
             it.signs.is_turned_off &= it.unanswered <= UNANSWERED_LIMIT;
-            it.standing = if it.answers_arp() { it.signs.standing(now) } else { Standing::Lost };
+            let standing = it.signs.standing(now, it.link.has_fallen_silent());
+            it.standing = if it.answers_arp() { standing } else { Standing::Lost };
         }
         // Shards and packets go where BFD is up, whatever else still works: only BFD would show a failure in time.
         let (down, lost) =
@@ -392,11 +393,15 @@ impl Neighbours {
         let has_one = |side| of_use().any(|it| it.side == side && it.is_there());
         let lost = self.routes_without(Neighbour::is_there);
         let senders = self.neighbours.iter().filter(|it| !it.hop.up && it.signs.are_news(now));
+        let starved = of_use().filter(|it| it.hop.up && !it.feeds());
         Forwarding {
             on_each_side: has_one(Side::Inside) && has_one(Side::Outside),
             on_the_inside: has_one(Side::Inside),
             is_doubtful: lost != self.routes_without(Neighbour::surely_sends),
             lost,
+            starved: starved
+                .filter_map(|it| Some((it.tag, self.routes_only_by(it, Neighbour::feeds)?)))
+                .collect(),
             senders: senders.map(|it| it.tag).collect(),
             sessions: of_use().filter(|it| it.hop.up).count(),
         }
@@ -444,15 +449,19 @@ impl Neighbours {
 
     /// For each router that does not `count`: what lies behind it and behind none that does, if anything.
     fn routes_without(&self, counts: fn(&Neighbour) -> bool) -> Vec<Cut> {
-        let behind = |neighbour: &Neighbour| {
-            let others = self.neighbours.iter().filter(|other| other.side == neighbour.side && counts(other));
-            let left =
-                IpNet::aggregate(&others.flat_map(|other| other.router.routes_by(other.ends)).collect());
-            let routes = neighbour.router.routes_by(neighbour.ends).flat_map(|route| uncovered(route, &left));
-            let routes = Vec::from_iter(routes);
-            (!routes.is_empty()).then(|| Cut::Routes(neighbour.side, Prefixes::from_iter(routes)))
-        };
-        self.neighbours.iter().filter(|it| !counts(it)).filter_map(behind).collect()
+        self.neighbours
+            .iter()
+            .filter(|it| !counts(it))
+            .filter_map(|it| self.routes_only_by(it, counts))
+            .collect()
+    }
+
+    fn routes_only_by(&self, neighbour: &Neighbour, counts: fn(&Neighbour) -> bool) -> Option<Cut> {
+        let others = self.neighbours.iter().filter(|other| other.side == neighbour.side && counts(other));
+        let left = IpNet::aggregate(&others.flat_map(|other| other.router.routes_by(other.ends)).collect());
+        let routes = neighbour.router.routes_by(neighbour.ends).flat_map(|route| uncovered(route, &left));
+        let routes = Vec::from_iter(routes);
+        (!routes.is_empty()).then(|| Cut::Routes(neighbour.side, Prefixes::from_iter(routes)))
     }
 
     /// What the operator should know of the routers that are not lost though BFD is down.
@@ -588,6 +597,11 @@ impl Neighbours {
                     neighbour.send(&mut *self.sockets.queues, mac, neighbour.ends.ether_type(), 0, &packet);
                 }
             }
+            let lacks_bgp = up && neighbour.bgp.as_ref().is_some_and(|it| !it.is_established());
+            if std::mem::replace(&mut neighbour.hop.lacks_bgp, lacks_bgp) != lacks_bgp {
+                neighbour.signs.begin(now);
+                (self.changed, neighbour.standing) = (true, Standing::Lost);
+            }
         }
         let is_routed = self.has_router_on_each_side();
         if was_routed || is_routed {
@@ -693,9 +707,12 @@ impl Neighbour {
     }
 
     /// A router that learns its routes by BGP has none to this node while their session is down, whatever BFD says.
+    fn feeds(&self) -> bool {
+        self.hop.up && !self.hop.lacks_bgp || self.standing > Standing::Lost
+    }
+
     fn surely_sends(&self) -> bool {
-        self.hop.up && self.bgp.as_ref().is_none_or(Speaker::is_established)
-            || self.standing == Standing::Forwarding
+        self.hop.up && !self.hop.lacks_bgp || self.standing == Standing::Forwarding
     }
 
     fn note_packet(&mut self, at: Time, came_here: bool) {

@@ -538,6 +538,40 @@ fn a_router_that_has_turned_bfd_off_is_not_lost_while_it_answers() {
 }
 
 #[test]
+fn it_is_lost_if_its_echoes_stop_too() {
+    let mut rig = without_bfd(Rig::new());
+    let (.., seen) = rig.sent.iter().rev().find_map(|(.., payload)| Control::parse_ip(payload)).unwrap();
+    for side in [Side::Inside, Side::Outside] {
+        let your_discriminator = rig.hops[side as usize].discriminator;
+        rig.send_bfd(side, ROUTER, &Control { state: State::AdminDown, your_discriminator, ..seen });
+    }
+    for _ in 0..200 {
+        carry(&mut rig, 10, true, &[]);
+        for (_, ether_type, payload) in std::mem::take(&mut rig.sent) {
+            if Echo::parse_ip(&payload).is_some() {
+                rig.node
+                    .handle(rig.now, &LinkFrame { side: Side::Inside, source: ROUTER, ether_type, payload });
+            }
+        }
+    }
+    assert_eq!(verdict(carry(&mut rig, 100, true, &[])), (true, true));
+    assert_eq!(verdict(carry(&mut rig, 300, true, &[])), (false, false));
+    assert_eq!(verdict(carry(&mut rig, 20, true, &[0, 1])), (true, false));
+}
+
+/// The inside router runs no BGP, and the outside one never answers it.
+#[test]
+fn a_router_with_no_bgp_session_starves_a_node_that_it_sends_nothing() {
+    let mut rig = Rig::with(|wire| (wire.asn, wire.outside.routers[0].asn) = (Some(65_000), Some(65_001)));
+    let starved = |it: Forwarding| Vec::from_iter(it.starved.into_iter().map(|(_, cut)| cut));
+    assert!(matches!(starved(carry(&mut rig, 2000, true, &[]))[..], [Cut::Routes(Side::Outside, _)]));
+    assert_eq!(Vec::from_iter(rig.hops.iter().map(|it| it.lacks_bgp)), [false, true]);
+    assert_eq!(starved(carry(&mut rig, 20, true, &[1])), []);
+    assert_eq!(starved(carry(&mut rig, 900, true, &[])), []);
+    assert_eq!(starved(carry(&mut rig, 200, true, &[])).len(), 1);
+}
+
+#[test]
 fn packets_to_a_peer_count_but_are_not_told_again() {
     let [mut busy, mut idle] = [Rig::new(), Rig::new()].map(without_bfd);
     let senders = carry(&mut busy, 500, true, &[0, 1]).senders;
@@ -581,7 +615,9 @@ fn a_worker_names_the_router_and_the_family_of_packets_that_come_without_bfd_on_
     ];
     for ((ether_type, packet, expected), is_bare) in packets.iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut ingress = Ingress::new(&wire);
-        ingress.set_next_hops(&[NextHop { mac: Some(ROUTER), up: false, discriminator: 1 }; 4]);
+        ingress.set_next_hops(
+            &[NextHop { mac: Some(ROUTER), up: false, discriminator: 1, lacks_bgp: false }; 4],
+        );
         let link = ethernet::header(crate::mac_for(wire.outside.address), ROUTER, *ether_type);
         let mut datagram = [&vxlan::header(wire.outside.vni.unwrap())[..], &link, packet].concat();
         if is_bare {

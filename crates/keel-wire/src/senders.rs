@@ -1,4 +1,4 @@
-//! Finds which of the routers whose BFD is down still send a worker packets.
+//! Finds which of the routers whose BFD or BGP is down still send a worker packets.
 
 use std::time::Duration;
 

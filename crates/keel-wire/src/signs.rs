@@ -1,4 +1,4 @@
-//! Whether a router goes on forwarding in one family though its BFD is down (rule 9).
+//! Whether a router goes on forwarding in one family though its BFD or its BGP is down (rule 9).
 //!
 //! BFD also falls silent when only its daemon has crashed, and an operator may turn it off (RFC 5882, 3.2). No flow loses a packet then.
 
@@ -23,7 +23,7 @@ pub(super) enum Standing {
     Forwarding,
 }
 
-/// What has come from a router since its BFD went down.
+/// What has come from a router since either went down.
 #[derive(Default)]
 pub(super) struct Signs {
     down_at: Time,
@@ -54,11 +54,11 @@ impl Signs {
         self.any_at.is_some_and(|at| now.since(at) < SHORTEST_OUTAGE)
     }
 
-    /// For a router that this node's own frames reach.
-    pub fn standing(&self, now: Time) -> Standing {
+    /// For a router that this node's own frames reach. One that has turned BFD off may be idle, unless it `drops_echoes` that it used to forward.
+    pub fn standing(&self, now: Time, drops_echoes: bool) -> Standing {
         if self.any_at.is_some_and(|at| now.since(at) < DOUBTED_AFTER) {
             Standing::Forwarding
-        } else if self.is_turned_off || self.has_sent_lately(now) {
+        } else if self.is_turned_off && !drops_echoes || self.has_sent_lately(now) {
             Standing::Quiet
         } else {
             Standing::Lost

@@ -51,6 +51,9 @@ impl Control {
         self.cuts.has_recovered = self.reconciler(now).has_recovered();
         let stopped = self.shards_stopped_by(missed);
         let mut cuts = if self.makes_do() { self.routes_done_without() } else { self.cuts.of_routes.clone() };
+        for cut in self.routes_without_bgp() {
+            cuts.extend((!cuts.contains(cut)).then(|| cut.clone()));
+        }
         let is_doubtful = !doubted.is_empty() || self.forwarding.is_doubtful && !self.has_exits();
         cuts.extend((!stopped.is_empty()).then(|| Cut::Shards(stopped.into())));
         cuts.extend(is_parted.then_some(Cut::Partition));

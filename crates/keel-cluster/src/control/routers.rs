@@ -23,8 +23,14 @@ pub struct Forwarding {
     pub is_doubtful: bool,
     /// Those without BFD that have just sent this node packets, each by a hash of where it leads.
     pub senders: Vec<u32>,
+    /// Those that have BFD up but no BGP session, and whose packets have stopped: by the same hash, and with what lies only behind them.
+    pub starved: Vec<(u32, Cut)>,
     /// How many BFD sessions are up.
     pub sessions: usize,
+}
+
+fn bit_for(tag: u32) -> u32 {
+    1 << (tag % u32::BITS)
 }
 
 impl Control {
@@ -43,6 +49,18 @@ impl Control {
     /// The [senders](Forwarding::senders) that peers have told of, and when.
     pub fn peers_senders(&self) -> impl Iterator<Item = (Time, u32)> {
         self.detector.in_contact().flat_map(|peer| peer.view.senders.iter().map(|&tag| (peer.heard_at, tag)))
+    }
+
+    /// What this node [says](crate::heartbeat::View::starved_by) of itself.
+    pub(super) fn starved_by(&self) -> u32 {
+        self.forwarding.starved.iter().fold(0, |bits, &(tag, _)| bits | bit_for(tag))
+    }
+
+    /// What lies behind routers that have a route to no node. While one has any, that node hands the packets off.
+    pub(super) fn routes_without_bgp(&self) -> impl Iterator<Item = &Cut> {
+        let peers = self.detector.in_contact().filter(|it| it.view.draws_packets());
+        let shared = peers.fold(u32::MAX, |bits, peer| bits & peer.view.starved_by);
+        self.forwarding.starved.iter().filter(move |(tag, _)| shared & bit_for(*tag) != 0).map(|(_, cut)| cut)
     }
 
     /// Whether its packets go by its own routers though BFD is not up with all that it needs, since no peer does better.

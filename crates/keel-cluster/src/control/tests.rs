@@ -141,6 +141,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         is_stopping: true,
         // The newest format has none, and the fields that take its place are longer.
         excused: NodeSet::default(),
+        starved_by: u32::MAX,
         lost_sessions: u8::MAX,
         fitness: crate::heartbeat::Fitness::Fit { pace: u16::MAX },
         senders: vec![u32::MAX; SENDERS_IN_HEARTBEAT],

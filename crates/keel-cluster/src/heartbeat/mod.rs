@@ -115,6 +115,9 @@ pub(crate) struct View {
     /// Changes whenever it loses a router that was sending it packets.
     #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
     pub lost_sessions: u8,
+    /// A bit for each router that [has no BGP session with it](crate::Forwarding::starved), and sends it nothing.
+    #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
+    pub starved_by: u32,
 }
 
 impl View {

@@ -46,6 +46,23 @@ fn peers_hear_of_the_routers_that_send_to_one_node() {
 }
 
 #[test]
+fn a_router_without_bgp_is_lost_while_every_node_in_the_routes_is_starved_by_it() {
+    let mut cluster = Cluster::new(4, 2, 12).in_newest_format();
+    let cut = Cut::of_side(Side::Outside);
+    cluster.nodes[3].set_routers(Routers::Lost);
+    cluster.run(1000);
+    for (tags, is_lost) in [([1, 1, 2], false), ([1, 1, 1], true), ([2, 1, 1], false)] {
+        for (node, tag) in cluster.nodes.iter_mut().zip(tags) {
+            node.set_forwarding(Forwarding { starved: vec![(tag, cut.clone())], ..Forwarding::default() });
+        }
+        cluster.run(50);
+        let has_cut =
+            |node| cluster.cuts.iter().rfind(|it| it.0 == node).is_some_and(|it| it.1.contains(&cut));
+        assert_eq!([0, 1, 2].map(has_cut), [is_lost; 3], "{tags:?}");
+    }
+}
+
+#[test]
 fn a_dead_node_is_replaced_while_no_node_has_bfd() {
     let mut cluster = Cluster::new(4, 2, 12);
     without_bfd(&mut cluster, &Forwarding { on_each_side: true, ..Forwarding::default() });

@@ -122,6 +122,18 @@ fn no_flipped_bit_in_an_owners_table_stops_another_node() {
     }
 }
 
+#[test]
+#[should_panic = "the flow has another port"]
+fn open_bug_a_flow_outlives_a_flipped_bit_of_its_key_in_the_owners_table() {
+    let mut rig = two_flows();
+    let external = rig.open(subscriber(1, 1000)).unwrap();
+    rig.pair.owner_mut().flip_bit(SHARD, Slot(0), ADDRESSES);
+    let send = || rig.pair.send(Side::Inside, &udp(subscriber(1, 1000), SERVER));
+    assert!(catch_unwind(AssertUnwindSafe(send)).is_ok() || rig.pair.take_over_from_panic());
+    let sent = rig.pair.send(Side::Inside, &udp(subscriber(1, 1000), SERVER));
+    assert_eq!(ends(&sent[0].1).0, external, "the flow has another port");
+}
+
 /// The settings as they are, and as bad memory might leave them.
 const MISTAKES: [(&str, &str); 3] = [
     ("subscribers.max = 8", "subscribers.max = 2000"),

@@ -401,6 +401,21 @@ fn only_the_time_of_its_opening_shows_that_a_flow_was_only_tried() {
     }
 }
 
+/// A flow opens in each timeout. Had its server gone on sending to the other side, the shard would have seen just the same.
+#[test]
+#[should_panic = "ended flows are live"]
+fn open_bug_a_long_partition_leaves_at_most_twice_the_usual_flows() {
+    let mut rig = Rig::new("");
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    for number in 1..=5 {
+        rig.outbound(&udp(port(number), SERVER)).unwrap();
+        rig.wait(300.0);
+    }
+    rig.pair.end_partition(std::time::Duration::from_secs(1500));
+    rig.wait(10.0);
+    assert!(rig.live_flows() <= 2, "ended flows are live");
+}
+
 #[test]
 fn a_later_fault_wakes_no_dormant_flow_unless_it_is_a_partition_that_began_in_its_life() {
     for cut in [None, Some(routes(Side::Outside, "0.0.0.0/0")), Some(Cut::Partition)] {

@@ -122,3 +122,24 @@ fn a_caller_resets_an_older_connection_only_at_the_number_of_the_challenge() {
     assert_eq!(tcp.server(Tcp::syn(OPENER - 1)), PASS);
     assert_eq!(tcp.client(Tcp::syn(ANSWERER - 1).ack(OPENER)), PASS);
 }
+
+/// It is also the history of a client that has restarted with a lower number, and is refused.
+#[test]
+#[should_panic = "the RST passes"]
+fn open_bug_the_refusal_of_a_late_syn_from_over_a_window_behind_must_fit_the_window() {
+    let mut tcp = after("SsADa", Inside);
+    assert_eq!(tcp.client(Tcp::syn(OPENER - 500_000)), PASS);
+    assert_eq!(tcp.server(Tcp::rst(ANSWERER + FAR).ack(OPENER - 499_999)), OUT_OF_WINDOW, "the RST passes");
+}
+
+/// The record keeps 26 bits of the product of the SYN's number and a constant. This is that constant's inverse.
+#[test]
+#[should_panic = "a wrong answer passes"]
+fn open_bug_only_the_exact_answer_to_a_syn_on_reused_ports_passes() {
+    const STEP: u32 = 0x0e8b_2f51;
+    for wrong in [(OPENER + FAR).wrapping_add(STEP), (OPENER + FAR).wrapping_sub(STEP)] {
+        let mut tcp = after("SsADa", Inside);
+        assert_eq!(tcp.client(Tcp::syn(OPENER + FAR - 1)), PASS);
+        assert_eq!(tcp.server(Tcp::syn(ANSWERER + FAR).ack(wrong)), OUT_OF_WINDOW, "a wrong answer passes");
+    }
+}

@@ -180,6 +180,9 @@ fn flows_keep_their_mappings_while_the_routers_take_no_session() -> Result<()> {
         ensure!(routes.iter().all(|it| !it.is_empty()), "{routes:?}");
         Ok(())
     })?;
+    for flow in &flows {
+        deliver(&flow.server, flow.external, &flow.client)?;
+    }
     for flow in flows {
         assert_eq!(deliver(&flow.client, flow.remote, &flow.server)?, flow.external, "the mapping changed");
         flow.expect_alive()?;

@@ -169,7 +169,9 @@ impl Rig {
 
     fn ingress(&self) -> Ingress {
         let mut ingress = Ingress::new(&self.config.wire);
-        ingress.set_next_hops(&[NextHop { mac: Some(INTRUDER), up: true, discriminator: 1 }; 2]);
+        ingress.set_next_hops(
+            &[NextHop { mac: Some(INTRUDER), up: true, discriminator: 1, lacks_bgp: false }; 2],
+        );
         ingress
     }
 

@@ -123,7 +123,7 @@ impl Rig {
     }
 
     fn route_by(&mut self, mac: Option<Mac>) {
-        self.wire.egress.set_next_hops(&[NextHop { mac, up: true, discriminator: 1 }; 2]);
+        self.wire.egress.set_next_hops(&[NextHop { mac, up: true, discriminator: 1, lacks_bgp: false }; 2]);
     }
 
     /// Has a node take a frame from the ring, which comes with a trailer. Returns where it was.

@@ -44,7 +44,9 @@ impl Rig {
         let (mut ports, sockets) = keel_wire::bind(&settings).unwrap();
         let (neighbours, mut ingress) =
             (Neighbours::new(&settings.wire, sockets), Ingress::new(&settings.wire));
-        ingress.set_next_hops(&[NextHop { mac: Some(ROUTER_MAC), up: true, discriminator: 1 }; 2]);
+        ingress.set_next_hops(
+            &[NextHop { mac: Some(ROUTER_MAC), up: true, discriminator: 1, lacks_bgp: false }; 2],
+        );
         let (card, port, (inbox, tally)) = (server.interface(), ports.remove(0), Default::default());
         Self { settings, server, card, port, neighbours, ingress, inbox, tally }
     }

@@ -101,7 +101,9 @@ impl Node {
                 link_frames: Default::default(),
                 discarded: 0,
             };
-            io.egress.set_next_hops(&[NextHop { mac: Some([2; 6]), up: true, discriminator: 1 }; 2]);
+            io.egress.set_next_hops(
+                &[NextHop { mac: Some([2; 6]), up: true, discriminator: 1, lacks_bgp: false }; 2],
+            );
             io.siblings.set_deadline(crate::now() + 10 * PATIENCE);
             End { io, inbox: Inbox::new(inlet) }
         };
