@@ -141,9 +141,7 @@ impl<L: Layout> Middlebox<L> {
             }
             // A tunnel's own fragments are joined before it is opened (RFC 6333, section 6.3).
             (Err(DropReason::BadFragment), _) => {
-                let (reassembly, fragment) =
-                    (&mut self.reassembly[Side::Inside as usize], Fragment::parse(packet)?);
-                match reassembly.add(state.now(), None, &fragment, &mut self.notes)? {
+                match self.reassemble(state, Side::Inside, None, &Fragment::parse(packet)?)? {
                     Some(mut whole) => self.process_enveloped(state, parsed, None, &mut whole.packet),
                     None => Ok(Fate::Taken),
                 }

@@ -1,6 +1,6 @@
 //! A worker's part in noticing a flood from outside, and in recovering from it. Only packets that are dropped come here.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use keel_packet::ip;
@@ -35,9 +35,23 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
+    /// The same for fragments, which are dropped some time after they came.
+    pub(super) fn count_drops_to(&mut self, side: Side, destination: IpAddr, packets: usize) {
+        for _ in 0..packets {
+            if side == Side::Outside && self.drop_counter.samples_next() {
+                self.count_address(destination);
+            }
+        }
+    }
+
     #[inline(never)]
     fn count_destination(&mut self, packet: &[u8]) {
-        let Ok((_, destination)) = ip::addresses(packet) else { return };
+        if let Ok((_, destination)) = ip::addresses(packet) {
+            self.count_address(destination);
+        }
+    }
+
+    fn count_address(&mut self, destination: IpAddr) {
         let address = self.plan.subscriber_name_at(SocketAddr::new(destination, 0));
         if self.plan.is_subscriber(destination)
             || address.id().ipv4().is_some_and(|it| self.plan.is_in_pool(it) || self.plan.is_unused(it))

@@ -13,6 +13,7 @@ use keel_state::{Exit, Side};
 use super::envelope::qualified;
 use super::{Middlebox, Parsed, check_checksum};
 use crate::pacer::Budget;
+use crate::reassembly::Whole;
 use crate::{DropReason, Layout, Note, Realm, State, SubscriberId, flow, former};
 
 impl<L: Layout> Middlebox<L> {
@@ -31,13 +32,29 @@ impl<L: Layout> Middlebox<L> {
         }
         let fragment = Fragment::parse(packet)?;
         self.check_remote(parsed, remote_of(parsed.side, packet)?, || true)?;
-        match self.reassembly[parsed.side as usize].add(state.now(), realm, &fragment, &mut self.notes)? {
+        match self.reassemble(state, parsed.side, realm, &fragment)? {
             // The sender may know of a narrower link further on, so the pieces leave no larger than they came.
             Some(mut whole) => {
                 self.process_whole(state, parsed, realm, &mut whole.packet, whole.largest_piece)
             }
             None => Ok(()),
         }
+    }
+
+    /// Returns the datagram that a `fragment` completes, if any.
+    pub(super) fn reassemble(
+        &mut self,
+        state: &State<'_, L>,
+        side: Side,
+        realm: Option<Realm>,
+        fragment: &Fragment<'_>,
+    ) -> Result<Option<Whole>, DropReason> {
+        let joined =
+            self.reassembly[side as usize].add(state.worker_time(), realm, fragment, &mut self.notes);
+        while let Some((destination, fragments)) = self.reassembly[side as usize].dropped.pop() {
+            self.count_drops_to(side, destination, fragments);
+        }
+        joined
     }
 
     fn process_whole(

@@ -11,10 +11,12 @@ mod repeats;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hasher, RandomState};
+use std::net::IpAddr;
+use std::time::Duration;
 
 use hashbrown::HashTable;
 use keel_packet::fragment::{self, Fragment, Identity, Integrity, Marks};
-use keel_state::{ShardTime, Tally};
+use keel_state::{Tally, Time};
 
 use self::repeats::Repeats;
 use crate::{DropReason, Note, Realm};
@@ -27,11 +29,13 @@ const OVERHEAD: usize = 256;
 /// Enough for the longest datagram on the narrowest usual link.
 const MOST_PIECES: usize = 128;
 /// RFC 6146, section 3.4, asks for two seconds or more. Longer would let identifications wrap (RFC 4963).
-const PATIENCE_MS: i32 = 2000;
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How many that have waited so long are given up with each fragment. That is more than it can add.
+const SWEPT: usize = 2;
 /// A fragment is *distant* from the rest of its datagram if so many others of its series have come between, as by Linux's `ipfrag_max_dist`.
 const DISTANCE: u64 = 64;
 /// A series is all that a server sends to all the subscribers of an address, so mere reordering can do that. It holds no fragment up for longer.
-const REORDERED_MS: i32 = 100;
+const REORDERED: Duration = Duration::from_millis(100);
 /// The least that every link carries (RFC 791).
 const LEAST_MTU: usize = 68;
 
@@ -46,9 +50,9 @@ struct Partial {
     series_hash: u64,
     /// Its place in [`Reassembly::by_age`].
     number: u64,
-    began: ShardTime,
+    began: Time,
     /// When its last fragment came, and what [`Series::fragments`] was then.
-    seen: (ShardTime, u64),
+    seen: (Time, u64),
     /// Whether any of its fragments was.
     is_distant: bool,
     /// Of the first fragment.
@@ -86,13 +90,15 @@ pub(crate) struct Reassembly {
     begun: u64,
     waiting: usize,
     charged: usize,
+    /// Where the fragments that have waited in vain were going, and how many. The caller takes them.
+    pub dropped: Vec<(IpAddr, usize)>,
 }
 
 impl Reassembly {
-    /// Returns the datagram if this completes it. All of one datagram's fragments belong to one shard, whose time `now` is.
+    /// Returns the datagram if this completes it.
     pub fn add(
         &mut self,
-        now: ShardTime,
+        now: Time,
         realm: Option<Realm>,
         fragment: &Fragment<'_>,
         notes: &mut Tally<Note>,
@@ -106,23 +112,23 @@ impl Reassembly {
         let earlier = self.take(hash, |partial| partial.key == key);
         let is_distant = |partial: &Partial| count - partial.seen.1 > DISTANCE;
         let is_stale = |partial: &Partial| {
-            !(0..=PATIENCE_MS).contains(&now.millis_since(partial.began))
-                || is_distant(partial) && now.millis_since(partial.seen.0) > REORDERED_MS
+            now.since(partial.began) > PATIENCE
+                || is_distant(partial) && now.since(partial.seen.0) > REORDERED
         };
-        earlier.iter().filter(|partial| is_stale(partial)).for_each(|partial| partial.give_up(notes));
+        earlier.iter().filter(|partial| is_stale(partial)).for_each(|partial| self.give_up(partial, notes));
         let mut partial = earlier
             .filter(|partial| !is_stale(partial))
             .unwrap_or_else(|| self.begin(key, hashes, (now, count)));
-        let earlier_is_recent = now.millis_since(partial.seen.0) <= REORDERED_MS;
+        let earlier_is_recent = now.since(partial.seen.0) <= REORDERED;
         (partial.is_distant, partial.seen) = (partial.is_distant || is_distant(&partial), (now, count));
         let waited = partial.pieces.len();
         partial.add(fragment).inspect_err(|_| {
-            notes.add(Note::DropFragment, waited);
+            self.note_dropped(key, waited, notes);
             if earlier_is_recent {
                 self.repeats.note_repeat(now, series_hash);
             }
         })?;
-        notes.add(Note::DropFragment, (partial.pieces.len() == waited).into());
+        self.note_dropped(key, (partial.pieces.len() == waited).into(), notes);
         if partial.is_complete() {
             let is_distant = partial.is_distant;
             let opening = partial.pieces[0].1.first_chunk().copied().unwrap_or_default();
@@ -142,17 +148,31 @@ impl Reassembly {
             }
             // The others may be orphans, and the rest of this one's datagram on its way.
             notes.count(Note::DatagramsGivenUp);
-            notes.add(Note::DropFragment, waited);
+            self.note_dropped(key, waited, notes);
             partial = self.begin(key, hashes, (now, count));
             partial.add(fragment)?;
         }
-        while self.charged + partial.charged > BYTES
-            && let Some((oldest, hash)) = self.by_age.pop_first()
-        {
-            self.take(hash, |partial| partial.number == oldest).inspect(|partial| partial.give_up(notes));
-        }
+        while self.charged + partial.charged > BYTES && self.give_up_oldest(|_| true, notes) {}
         self.keep(partial);
+        (0..SWEPT).all(|_| self.give_up_oldest(|it| now.since(it.began) > PATIENCE, notes));
         Ok(None)
+    }
+
+    /// Returns whether there was one, and it `is_due`.
+    fn give_up_oldest(&mut self, is_due: impl Fn(&Partial) -> bool, notes: &mut Tally<Note>) -> bool {
+        let Some((&oldest, &hash)) = self.by_age.first_key_value() else { return false };
+        let partial = self.take(hash, |it| it.number == oldest && is_due(it));
+        partial.inspect(|it| self.give_up(it, notes)).is_some()
+    }
+
+    fn give_up(&mut self, partial: &Partial, notes: &mut Tally<Note>) {
+        notes.count(Note::DatagramsGivenUp);
+        self.note_dropped(partial.key, partial.pieces.len(), notes);
+    }
+
+    fn note_dropped(&mut self, (_, identity): Key, fragments: usize, notes: &mut Tally<Note>) {
+        notes.add(Note::DropFragment, fragments);
+        self.dropped.extend((fragments > 0).then_some((identity.destination, fragments)));
     }
 
     /// How many fragments wait for the rest of their datagrams.
@@ -168,7 +188,7 @@ impl Reassembly {
         hasher.finish()
     }
 
-    fn begin(&mut self, key: Key, [hash, series_hash]: [u64; 2], seen: (ShardTime, u64)) -> Partial {
+    fn begin(&mut self, key: Key, [hash, series_hash]: [u64; 2], seen: (Time, u64)) -> Partial {
         self.begun += 1;
         let (number, began) = (self.begun, seen.0);
         let (is_distant, header, pieces, len, largest_piece, marks, charged) = Default::default();
@@ -247,11 +267,6 @@ impl Partial {
         self.largest_piece = self.largest_piece.max(header.len() + payload.len());
         self.charged += payload.len() + OVERHEAD;
         Ok(())
-    }
-
-    fn give_up(&self, notes: &mut Tally<Note>) {
-        notes.count(Note::DatagramsGivenUp);
-        notes.add(Note::DropFragment, self.pieces.len());
     }
 
     fn is_complete(&self) -> bool {

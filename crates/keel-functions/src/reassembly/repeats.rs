@@ -4,15 +4,16 @@
 //! shows it long before any fragment is lost at such a moment.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
-use keel_state::ShardTime;
+use keel_state::Time;
 
-use super::REORDERED_MS;
+use super::REORDERED;
 
 /// Counters that draw near each other are seen to before their fragments could mix.
-const SOON_MS: i32 = 3 * REORDERED_MS;
+const SOON: Duration = REORDERED.saturating_mul(3);
 /// Longer than random identifications take to repeat, at the least rate that makes a fragment distant.
-const DISTRUSTED_MS: i32 = 10_000;
+const DISTRUSTED: Duration = Duration::from_secs(10);
 /// So many datagrams are remembered at the least, and as many series.
 const REMEMBERED: usize = 14_000;
 
@@ -22,25 +23,25 @@ pub(super) type Opening = [u8; 16];
 /// Datagrams and series go by the hashes of their keys.
 #[derive(Default)]
 pub(super) struct Repeats {
-    joined: Recent<(ShardTime, Opening)>,
-    series: Recent<ShardTime>,
+    joined: Recent<(Time, Opening)>,
+    series: Recent<Time>,
 }
 
 impl Repeats {
-    pub fn note_joined(&mut self, now: ShardTime, [datagram, series]: [u64; 2], opening: Opening) {
-        let is_repeat = |&(at, it): &_| it != opening && (0..=SOON_MS).contains(&now.millis_since(at));
+    pub fn note_joined(&mut self, now: Time, [datagram, series]: [u64; 2], opening: Opening) {
+        let is_repeat = |&(at, it): &_| it != opening && now.since(at) <= SOON;
         if self.joined.get(datagram).is_some_and(is_repeat) {
             self.note_repeat(now, series);
         }
         self.joined.insert(datagram, (now, opening));
     }
 
-    pub fn note_repeat(&mut self, now: ShardTime, series: u64) {
+    pub fn note_repeat(&mut self, now: Time, series: u64) {
         self.series.insert(series, now);
     }
 
-    pub fn has(&self, now: ShardTime, series: u64) -> bool {
-        self.series.get(series).is_some_and(|&at| (0..=DISTRUSTED_MS).contains(&now.millis_since(at)))
+    pub fn has(&self, now: Time, series: u64) -> bool {
+        self.series.get(series).is_some_and(|&at| now.since(at) <= DISTRUSTED)
     }
 }
 

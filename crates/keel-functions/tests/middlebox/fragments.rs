@@ -133,6 +133,24 @@ fn pieces_wait_two_seconds_and_a_flood_pushes_out_only_its_own_side() {
     );
 }
 
+/// It is far too slow to fill the room for fragments. Another address has only a few.
+#[test]
+fn a_flood_of_orphans_is_counted_against_its_address_within_two_seconds() {
+    let mut rig = Rig::new("nat.pool = ['198.18.0.1', '198.18.0.2']");
+    rig.pair.functions_mut().for_each(|it| it.remember_drops());
+    let [sound, flooded] = [1, 2].map(|n| SocketAddrV4::new([198, 18, 0, n].into(), 9));
+    for second in 0..5 {
+        let orphans =
+            (0..500).map(|n| piece(&udp_with(SERVER, flooded, &[0; 200]), 500 * second + n, 104, 208));
+        delivered(&mut rig, &Vec::from_iter(orphans));
+        rig.outcome(Outside, &piece(&udp_with(SERVER, sound, &[0; 200]), second, 104, 208));
+        rig.wait(1.01);
+    }
+    let counted = rig.pair.owner_mut().function_mut().take_drop_counts().by_address;
+    let heavy = Vec::from_iter(counted.into_iter().filter(|it| it.1 > 100));
+    assert!(matches!(heavy[..], [(address, 1000..2000)] if address == (*flooded.ip()).into()), "{heavy:?}");
+}
+
 /// Sends the server's pieces, and returns the last byte of each datagram that leaves, with the subscriber that it is for.
 fn delivered(rig: &mut Rig, pieces: &[Vec<u8>]) -> Vec<(u8, u8)> {
     let left = pieces.iter().flat_map(|piece| rig.outcome(Outside, piece).0);
