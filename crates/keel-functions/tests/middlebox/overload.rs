@@ -70,3 +70,19 @@ fn a_heavy_subscriber_loses_packets_only_during_a_backlog_and_its_neighbours_non
         );
     }
 }
+
+#[test]
+fn a_heavy_download_is_no_flood_and_packets_for_a_closed_port_are() {
+    let mut rig = Rig::new("");
+    rig.pair.functions_mut().for_each(|it| it.remember_drops());
+    let external = rig.open(CLIENT).unwrap();
+    let owner = rig.pair.owner_mut();
+    owner.set_load(Load::Behind);
+    for (port, due) in [(external.port(), 0..1), (external.port() ^ 1, 17_000..23_000)] {
+        let packet = udp(SERVER, with_port(external, port));
+        let mut packets = vec![(Outside, &packet[..]); 20_000];
+        owner.refuse_early(&mut packets);
+        let counted = owner.function_mut().take_drop_counts().by_address.iter().map(|it| it.1).sum::<u64>();
+        assert!(packets.len() < 1000 && due.contains(&counted), "{counted} of those for port {port}");
+    }
+}

@@ -68,7 +68,7 @@ pub trait NetworkFunction {
         Some(Side::Inside)
     }
 
-    /// Hears of a packet that is dropped unprocessed, since it has no shard or the worker is overloaded. It may have only its headers.
+    /// Hears of a packet that is dropped unprocessed, since it has no shard or the worker is overloaded and knows no flow for it. It may have only its headers.
     #[inline(always)]
     fn note_refused(&mut self, _side: Side, _packet: &[u8]) {}
 
