@@ -97,12 +97,13 @@ pub fn inbound_has_its_share(
     let subscriber = *mapping.map_or(external, Flow::inside).ip();
     let inbound: Vec<_> = records.iter().filter(|it| is_inbound(it)).collect();
 
-    let taken = inbound.len() + records.iter().filter(|it| it.is_waiting_syn()).count();
+    let callers: Vec<_> = records.iter().filter(|it| is_inbound(it) || it.is_waiting_syn()).collect();
+    let taken = callers.len();
     let for_flows = plan.flows_per_shard().saturating_sub(records.iter().filter(|it| !it.is_event()).count());
     let share =
         (taken + (slots as usize).saturating_sub(records.len()).min(for_flows)).div_ceil(INBOUND_PART);
     let held = inbound.iter().filter(|it| *it.inside().ip() == subscriber).count();
-    let from_remote: Vec<_> = inbound.iter().filter(|it| it.remote().ip() == remote.ip()).collect();
+    let from_remote: Vec<_> = callers.iter().filter(|it| it.remote().ip() == remote.ip()).collect();
     let (free, is_first) =
         (share.saturating_sub(taken), from_remote.iter().all(|it| *it.inside().ip() != subscriber));
     let is_called = records

@@ -14,6 +14,10 @@ use crate::{SHORTEST_OUTAGE, Seq, ShardTime, Time};
 
 /// A worker that runs looks at its copies more often than this, and a batch that is not held up takes less.
 const NOTABLE: Duration = Duration::from_millis(100);
+/// A longer pause or jump counts as this much, which is more than any deadline lies ahead. Deadlines would otherwise go round, and seem to lie ahead again.
+const LONGEST_STEP: Duration = Duration::from_hours(14 * 24);
+/// A clock that has turns is set anew this often, so that it takes no step in its running for one.
+const RENEWED_AFTER: Duration = Duration::from_hours(1);
 
 /// Tells a shard's age from a node's own clock, with no wall clock involved.
 #[derive(Clone, Debug)]
@@ -53,7 +57,7 @@ impl ShardClock {
     }
 
     pub fn age(&self, now: Time) -> Duration {
-        self.age + now.since(self.at)
+        self.age + now.since(self.at).min(LONGEST_STEP)
     }
 
     pub fn time(&self, now: Time) -> ShardTime {
@@ -79,7 +83,11 @@ impl ShardClock {
     /// An owner must call this whenever it has a turn.
     #[inline]
     pub fn note_turn(&mut self, now: Time) {
-        self.skips.note_turn(self.age(now));
+        let age = self.age(now);
+        if now >= self.at + RENEWED_AFTER {
+            (self.age, self.at) = (age, now);
+        }
+        self.skips.note_turn(age);
     }
 
     /// Sets it by a `batch` that gave the shard this `age`. The sender had by then seen this copy acknowledge the log up to `answered`.

@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddrV4};
 use keel_packet::{Endpoint, Headers, Protocol};
 use keel_state::{Side, Slot};
 
-use super::Middlebox;
+use super::{Middlebox, waiting};
 use crate::occupancy::FlowCounts;
 use crate::plan::{ClassPlan, NatPlan, Translation};
 use crate::rate_limiter::Metered;
@@ -66,7 +66,8 @@ impl<L: Layout> Middlebox<L> {
                 return Err(DropReason::TableFull);
             }
             let has_room = replaced.is_some()
-                || self.inbound_has_room(state, headers.source.address(), subscriber, is_called);
+                || self.inbound_has_room(state, headers.source.address(), subscriber, is_called)
+                || waiting::is_waiting(state, &{ *headers });
             return if has_room { Ok(None) } else { Err(DropReason::InboundShare) };
         }
         Self::check_quota(own, limits.live_flows, limits.closed_flows, headers, replaced)?;
@@ -249,7 +250,7 @@ impl<L: Layout> Middlebox<L> {
     ///
     /// Strangers with many addresses can take all that. So where they are let in, the very end is for those who were called.
     #[inline(never)]
-    fn inbound_has_room(
+    pub(super) fn inbound_has_room(
         &self,
         state: &State<'_, L>,
         remote: IpAddr,

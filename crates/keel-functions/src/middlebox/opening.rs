@@ -295,7 +295,7 @@ impl<L: Layout> Middlebox<L> {
                     && other.is(Protocol::Tcp)
                     && other.external() != headers.destination =>
             {
-                if !self.has_room_to_wait(state) {
+                if !self.has_room_to_wait(state, &{ *headers }, inside) {
                     return Err(DropReason::NoFlow);
                 }
                 if let Some(forward) = self.usable_forward(state, side, headers) {

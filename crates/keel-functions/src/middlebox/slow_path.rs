@@ -318,7 +318,7 @@ impl<L: Layout> Middlebox<L> {
             return state.insert(&{ *flow }).map(drop).ok_or(DropReason::TableFull);
         };
         if let Some(known @ Known { sequel, stored, before, .. }) = known {
-            if *sequel == Sequel::Waits && self.has_room_to_wait(state) {
+            if *sequel == Sequel::Waits && self.has_room_to_wait(state, &{ *headers }, flow.inside()) {
                 self.keep_waiting(state, flow, headers);
             }
             if matches!(sequel, Sequel::GoesOn | Sequel::Waits) {

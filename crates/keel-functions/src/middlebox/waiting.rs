@@ -4,22 +4,31 @@
 //! lets nothing in. The subscriber's answer shows that it has no other connection there, and opens the flow as the SYN would have.
 
 use keel_packet::tcp::{Kind, Segment};
-use keel_packet::{Endpoint, Headers, Transport};
-use keel_state::{Side, Slot};
+use keel_packet::{Endpoint, Headers, Protocol, Transport};
+use keel_state::{Record, Side, Slot, Timeout};
 
 use super::Middlebox;
 use super::opening::Allowed;
 use super::ports::Grant;
-use crate::flow::Port;
-use crate::reserve::Reserve;
+use crate::flow::{Port, index_for};
 use crate::{DropReason, Flow, Layout, State, former, mapping};
 
+/// A port that rests only for a SYN's sake is looked at this often.
+const RECHECK_MS: u32 = 1000;
+
 impl<L: Layout> Middlebox<L> {
-    /// Whether a SYN can wait. It counts against no subscriber or caller, so it gets none of the reserve of the outside's share.
-    pub(super) fn has_room_to_wait(&self, state: &State<'_, L>) -> bool {
-        let limit = self.inbound_limit(state);
-        let free = limit.saturating_sub(state.derived().inbound_records());
-        free > 0 && Reserve::new(limit, 0.0).limit(free).is_none()
+    /// Whether a `syn` for an `inside` end can wait. It takes a place in the outside's share, as the flow would that it is to open.
+    #[cold]
+    pub(super) fn has_room_to_wait(
+        &self,
+        state: &mut State<'_, L>,
+        syn: &Headers<L::End>,
+        inside: L::End,
+    ) -> bool {
+        let (subscriber, is_called) = (self.plan.subscriber_at(inside), self.is_called(state, syn, inside));
+        is_waiting(state, syn)
+            || state.vacancies() > 0
+                && self.inbound_has_room(state, syn.source.address(), subscriber, is_called)
     }
 
     /// Whether a caller's `syn` to another external end may take the place of a `flow`, should the subscriber answer it. That flow must have
@@ -104,6 +113,23 @@ pub(super) fn may_answer<L: Layout>(state: &State<'_, L>, segment: &Segment) -> 
     segment.acknowledgement.is_some()
         && matches!(segment.kind, Kind::Syn { .. } | Kind::Rst)
         && state.derived().formers().inbound() > 0
+}
+
+/// Whether a SYN waits on the ends of a packet from outside.
+#[cold]
+pub(super) fn is_waiting<L: Layout>(state: &State<'_, L>, headers: &Headers<L::End>) -> bool {
+    let index = index_for(Side::Outside);
+    let sought = || Flow::<L>::opened_by(Side::Outside, headers, headers.destination, Port::None);
+    headers.protocol() == Protocol::Tcp
+        && state.derived().formers().inbound() > 0
+        && state.find(index, former::for_waiting_syn(&sought()).key(index)).is_some()
+}
+
+/// The further rest of a port that would now be free, if its `record` is a mapping that an answer may still need.
+#[inline(always)]
+pub(super) fn rest_for<L: Layout>(state: &State<'_, L>, record: &Flow<L>) -> Option<Timeout> {
+    (!record.is_flow() && state.derived().formers().waits_for(record.as_ipv4()) && !record.is_forward())
+        .then(|| Timeout::from_millis(RECHECK_MS))
 }
 
 /// The SYN that waits between an `inside` end and the far end of a packet from `side`.

@@ -1,14 +1,17 @@
 //! The records of [former](crate::former) connections, counted against the side that opened their successors.
 
+use keel_packet::Protocol;
 use keel_state::Side;
 
-use super::counts::Counts;
+use super::counts::{Counts, word_for};
 use crate::{Flow, Layout, SubscriberId};
 
 #[derive(Default)]
 pub(crate) struct Formers {
     own: Counts,
     inbound: usize,
+    /// The SYNs that wait, by their external and inside ends.
+    waiting: Counts<2>,
 }
 
 impl Formers {
@@ -23,6 +26,12 @@ impl Formers {
         self.inbound
     }
 
+    /// Whether a caller's SYN waits for an answer that needs this `mapping`.
+    #[inline]
+    pub fn waits_for(&self, mapping: &Flow) -> bool {
+        self.waiting.len() > 0 && mapping.is(Protocol::Tcp) && self.waiting.of(ends_of(mapping)) > 0
+    }
+
     /// Counts a record in, with a `step` of 1, or out, with -1.
     #[cold]
     pub(super) fn count<L: Layout>(&mut self, former: &Flow<L>, step: i32) {
@@ -30,5 +39,12 @@ impl Formers {
             Side::Inside => _ = self.own.add([former.subscriber().to_bits()], step),
             Side::Outside => self.inbound = self.inbound.strict_add_signed(step as isize),
         }
+        if former.is_waiting_syn() {
+            self.waiting.add(ends_of(former.as_ipv4()), step);
+        }
     }
+}
+
+fn ends_of(record: &Flow) -> [u64; 2] {
+    [record.external(), record.inside()].map(|end| word_for(Protocol::Tcp as u8, end))
 }

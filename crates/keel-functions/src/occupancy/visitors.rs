@@ -1,4 +1,4 @@
-//! The flows that were opened from outside, counted by the address that opened them.
+//! The flows that were opened from outside and the SYNs that wait to, counted by the address that opened them.
 
 use std::net::IpAddr;
 

@@ -105,6 +105,21 @@ fn a_flow_whose_keepalive_is_lost_in_a_short_fault_sleeps_for_one_timeout_after_
 }
 
 #[test]
+fn so_it_does_in_a_full_table_if_the_fault_is_seen_only_after_its_deadline() {
+    for kind in ALL {
+        let mut it = Scene::new(kind, "flows.max = 64");
+        let answer = it.send(1, 1).unwrap();
+        it.rig.wait(100.0);
+        (2..100).for_each(|n| _ = it.send(n, 1));
+        [199.9, 0.15, 0.2].into_iter().for_each(|seconds| it.rig.wait(seconds));
+        it.rig.pair.set_cuts(&[Cut::Suspected]);
+        [1.0, 1.0].into_iter().for_each(|seconds| it.rig.wait(seconds));
+        assert_eq!(it.rig.sleepers(), 1, "{kind:?}");
+        assert_eq!(it.send(1, 1), Ok(answer), "{kind:?}");
+    }
+}
+
+#[test]
 fn a_sleeper_wakes_only_by_todays_rules() {
     for kind in ALL {
         let mut it = Scene::new(kind, "");

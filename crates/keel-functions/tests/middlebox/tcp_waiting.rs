@@ -2,7 +2,7 @@
 
 use std::net::SocketAddrV4;
 
-use keel_functions::DropReason::{NoFlow, OutOfWindow};
+use keel_functions::DropReason::{InboundShare, NoFlow, OutOfWindow};
 use keel_functions::{Outcome, Realm, Wide};
 use keel_state::Side;
 
@@ -10,7 +10,7 @@ use crate::forwards::{closed_but_for, converse, external, listing, logged, send_
 use crate::nat64::{embedded, v6, with_nat64};
 use crate::realms::{self, with_realms};
 use crate::rig::{Rig, explain};
-use crate::wire::{CLIENT, SERVER, Tcp, subscriber};
+use crate::wire::{CLIENT, SERVER, Tcp, subscriber, with_port};
 
 const CALLERS: u32 = 9_000_000;
 const ANSWERS: u32 = 7_000_000;
@@ -138,6 +138,78 @@ fn a_syn_that_passes_just_before_any_connection_times_out_can_be_answered() {
             accept(&mut rig, port);
         }
     }
+}
+
+#[test]
+fn so_it_can_if_the_shared_port_would_have_no_rest_or_too_short_a_one() {
+    for rest in ["port_rest_s = 0", "port_rest_s = 1", "resting_limit = 0"] {
+        for (has_later_flow, is_answered) in [(false, true), (true, true), (false, false)] {
+            let shared = "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'";
+            let mut rig = Rig::new(&format!("{shared}\n nat.{rest}"));
+            let port = converse(&mut rig, None, 1).unwrap();
+            rig.wait(2.0);
+            if has_later_flow {
+                assert_eq!(rig.outbound(&Tcp::syn(0).between(CLIENT, with_port(SERVER, 9))), Ok(port));
+            }
+            rig.wait(237.5);
+            call(&mut rig, port);
+            (0..10).for_each(|_| rig.wait(1.0));
+            assert_eq!(rig.inbound(&Tcp::syn(0).between(with_port(SERVER, 7), port)), Err(NoFlow));
+            if is_answered {
+                accept(&mut rig, port);
+            } else {
+                [231.0, 2.0].into_iter().for_each(|seconds| rig.wait(seconds));
+                assert_eq!(rig.records(), [], "{rest}");
+            }
+        }
+    }
+}
+
+fn with_another_forward() -> String {
+    let another = ("tcp", external(22), subscriber(9, 22));
+    listing(&[("tcp", external(80), CLIENT), ("tcp", external(443), CLIENT), another])
+}
+
+/// Takes the outside's share up to its reserve, by flows from one address.
+fn crowd(rig: &mut Rig, to: SocketAddrV4) {
+    let scanner = |port| SocketAddrV4::new([203, 0, 113, 66].into(), port);
+    let refused = (1..1000).find_map(|port| rig.inbound(&Tcp::syn(0).between(scanner(port), to)).err());
+    assert_eq!(refused, Some(InboundShare));
+}
+
+#[test]
+fn a_syn_has_room_to_wait_wherever_a_new_flow_of_its_caller_would_have() {
+    let mut rig = reset_inexactly("flows.max = 2000");
+    rig.apply(&format!("{}flows.max = 2000", with_another_forward()));
+    crowd(&mut rig, external(22));
+    call(&mut rig, external(443));
+    accept(&mut rig, external(443));
+
+    let mut rig = connected("flows.max = 2000");
+    rig.apply(&format!("{}flows.max = 2000", with_another_forward()));
+    rig.wait(7439.5);
+    crowd(&mut rig, external(22));
+    call(&mut rig, external(80));
+    rig.wait(2.0);
+    accept(&mut rig, external(80));
+}
+
+#[test]
+fn the_syns_that_wait_take_no_more_of_the_reserve_than_their_callers_flows_could() {
+    let mut rig = Rig::new(&format!("{}flows.max = 2000", with_another_forward()));
+    let servers = Vec::from_iter((1..100).map(|port| with_port(SERVER, port)));
+    let ports = Vec::from_iter(servers.iter().map(|&server| {
+        let port = rig.outbound(&Tcp::syn(0).between(CLIENT, server)).unwrap();
+        rig.inbound(&Tcp::syn(0).ack(1).between(server, port)).unwrap();
+        rig.outbound(&Tcp::at(1).ack(1).between(CLIENT, server)).unwrap();
+        port
+    }));
+    rig.wait(7400.0);
+    crowd(&mut rig, external(22));
+    for (&server, &port) in servers.iter().zip(&ports) {
+        rig.inbound(&Tcp::syn(CALLERS).between(server, port)).unwrap();
+    }
+    assert_eq!(rig.records().iter().filter(|it| it.is_waiting_syn()).count(), 1);
 }
 
 #[test]

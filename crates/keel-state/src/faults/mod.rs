@@ -143,7 +143,7 @@ impl Faults {
             time.saturating_sub(FAST_DETECTION).min(Duration::from_hours(1)).as_millis() as u32;
     }
 
-    /// A fault is seen up to so long after it has begun. While there is room, no record expires sooner after its deadline.
+    /// A fault is seen up to so long after it has begun. No record with an idle timeout expires sooner after its deadline.
     #[inline]
     pub fn notice_ms(&self) -> u32 {
         NOTICE_MS + self.slowness_ms

@@ -149,7 +149,7 @@ pub trait NetworkFunction {
     }
 
     /// Whether a table of so many `records` has nearly used up the room that it may give to flows, if that is not all of it.
-    /// They then expire at their deadline exactly, as when the table [is short of room](Derived::short_of_room).
+    /// They then expire as soon as they may, as when the table [is short of room](Derived::short_of_room).
     fn is_short_of_room(&self, _derived: &Self::Derived, _records: usize) -> bool {
         false
     }

@@ -18,6 +18,8 @@ const ALARMS_FOR_OPENING: usize = 4;
 const LONGEST_RECHECK_MS: u32 = 5000;
 /// And this often at the most.
 const SHORTEST_RECHECK_MS: u32 = 250;
+/// An alarm that waits for a fault to be seen is put off by no more at a time. Should room return, the sweep waits for that once more.
+const LONGEST_WAIT_FOR_FAULT_MS: u32 = 300;
 /// How many sleepers give way for each flow that opens while the table is nearly full.
 const ROOM_FOR_OPENING: usize = 2;
 /// Those that timed out last go first: one that could have given way for so long stays, unless the others do not make enough room.
@@ -138,6 +140,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     ) -> usize {
         let (may_keep, has_skips) =
             (self.writer.faults.matter(self.writer.time), !self.log.clock.skips.is_empty());
+        let is_exact = horizon == self.writer.time;
         let (mut expired, mut has_room) = (0, self.gate_can_take_expiry());
         for &slot in due {
             if !has_room {
@@ -146,6 +149,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 // That was asked again because an expiry before it may have changed it.
                 if may_keep && self.keep(slot, horizon, function)
                     || has_skips && self.keep_for_skips(slot, horizon, function)
+                    || is_exact && self.keep_for_unseen_fault(slot, function)
                 {
                     has_room = self.gate_can_take_expiry();
                     continue;
@@ -263,6 +267,22 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         };
         self.store.postpone_alarm(slot, horizon.plus_millis(wait_ms));
         true
+    }
+
+    /// The same as [`keep`](Self::keep) for a record that is only just due, and may have lost a packet in a fault that nobody has seen yet.
+    #[inline(never)]
+    fn keep_for_unseen_fault<F: NetworkFunction<Record = R, Derived = D>>(
+        &mut self,
+        slot: Slot,
+        function: &F,
+    ) -> bool {
+        let (now, record) = (self.writer.time, self.store.get(slot));
+        let Some(record) = record.filter(|it| function.idle_timeout(it).is_some()) else { return false };
+        let left_ms = self.writer.faults.notice_ms().saturating_sub(now.age_of(record.deadline()));
+        if left_ms > 0 {
+            self.store.postpone_alarm(slot, now.plus_millis(left_ms.min(LONGEST_WAIT_FOR_FAULT_MS)));
+        }
+        left_ms > 0
     }
 
     fn room_in_ms<F: NetworkFunction<Record = R, Derived = D>>(

@@ -166,3 +166,17 @@ fn a_rest_ends_after_jumps_that_add_up_to_weeks() {
         assert_eq!(shard.network.engines[0].store(SHARD).unwrap().records_from(Slot(0)).count(), records);
     }
 }
+
+/// By itself it is more than half of what a deadline can count.
+#[test]
+fn a_rest_ends_after_one_jump_of_weeks() {
+    for (days, holders) in [(25, None), (40, None), (49, None), (3650, None), (30, Some([1, 2]))] {
+        let mut shard = Shard::new();
+        shard.begin_rest();
+        shard.run(Duration::from_secs(1));
+        shard.jump(0, Duration::from_hours(days * 24));
+        shard.run(Duration::from_secs(1));
+        holders.into_iter().for_each(|it| shard.give_to(it));
+        shard.expect_rest(IDLE - Duration::from_secs(2));
+    }
+}
