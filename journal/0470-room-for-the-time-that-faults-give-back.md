@@ -31,4 +31,4 @@ The last row is [an open bug](bugs/outages-that-takeovers-follow-fill-the-table.
 
 ## What was changed
 `keel init` now leaves room for one more timeout of UDP flows, where its 15% does not. With the default timeouts it does: most flows are TCP connections that finish, and get no time back, so one outage at the peak makes a table 96% full.
-That is within the table's reserve, so its heavier subscribers can be refused. To avoid that too would take 9% more memory in every cluster.
+That is within the table's reserve, so its heavier subscribers can be refused. It has since been made to [leave room for that too](bugs/init-table-reaches-its-reserve-after-one-outage.md).

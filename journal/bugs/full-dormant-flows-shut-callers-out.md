@@ -8,4 +8,4 @@
 - **Fix.** Sleepers' records count as free for that share, while over an eighth of the table really is. Below that they give way, as before.
 - **Test.** `sleep::sleepers_take_nothing_from_the_share_of_callers`.
 - **Cost.** While sleepers' ports still rest, callers can take more of the table than resting ports would have left them, but none of its last eighth.
-- **Left.** The outside's share of subscribers' entries still counts those that only sleepers keep. That bears only on callers of untranslated subscribers that have no flow.
+- **The share of subscribers' entries** had the same fault: 84 callers got in for 500. Every copy now counts the subscribers that have only sleepers, and their entries are free in the same way. The test is `sleep::nor_do_the_entries_of_subscribers_that_have_only_sleepers`. It costs a comparison when a flow opens or ends.

@@ -8,8 +8,8 @@
 
 **Cause.** After any refusal, half of the subscriber's unanswered flows were taken for what a flood had left.
 
-**Fix.** One ends for each refusal, and those with the fewest packets go first. To spare every flow with several packets was considered, but a flood that repeats its ports would then keep its places.
+**Fix.** The first ended one for each refusal, so one sender still lost its flow. Now a flow is ended only if it [came with a flood](../0610-which-flows-a-flood-has-left.md), and has had no packet since.
 
-**Test.** `one_stray_ends_for_each_refused_caller_unless_they_are_a_flood`, in `keel-cgnat/src/node/floods/callers.rs`.
+**Test.** `without_a_flood_no_flow_is_taken_for_a_floods_however_busy_the_few_callers_that_are_refused` and its neighbours in `keel-cgnat/src/node/floods/traces.rs`.
 
-**Cost.** After a flood, each new caller is refused once, and not only the first, until the flood's flows time out. One silent sender can still lose its flow to a caller.
+**Cost.** A room that fills at under ten callers a second is no longer cleared. Its flows have their timeouts.

@@ -4,16 +4,17 @@
 //! but no address is charged with another's packets.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
-use keel_state::ShardId;
+use keel_state::{ShardId, ShardTime};
 
-use crate::{SubscriberId, SubscriberName};
+use crate::{InboundRoom, Refusals, SubscriberName};
 
 /// One drop in so many is looked at, on average. Any fixed stride would keep step with some sender that takes turns.
 const SAMPLE: u32 = 13;
 const SET_BITS: u32 = 10;
 const PLACES: usize = 4;
-/// Subscribers whose refused callers are counted at once.
+/// Rooms whose refused callers are counted at once.
 const MOST_CALLED: usize = 4096;
 
 /// The estimated drops since they were last taken.
@@ -22,7 +23,7 @@ pub struct DropCounts {
     /// By an address of the pool, or by a subscriber that is not translated.
     pub by_address: Vec<(SubscriberName, u64)>,
     /// Not sampled: those that would have opened a flow to a subscriber, had there been room for one more from outside.
-    pub refused_callers: BTreeMap<(ShardId, SubscriberId), u64>,
+    pub refused_callers: BTreeMap<(ShardId, InboundRoom), Refusals>,
 }
 
 impl DropCounts {
@@ -40,7 +41,7 @@ pub(crate) struct DropCounter {
     jitter: u32,
     /// A place whose count is 0 is free.
     sets: Box<[[(SubscriberName, u32); PLACES]]>,
-    refused_callers: BTreeMap<(ShardId, SubscriberId), u64>,
+    refused_callers: BTreeMap<(ShardId, InboundRoom), Refusals>,
 }
 
 impl DropCounter {
@@ -70,9 +71,9 @@ impl DropCounter {
         }
     }
 
-    pub fn note_refused_caller(&mut self, shard: ShardId, called: SubscriberId) {
-        if self.refused_callers.len() < MOST_CALLED || self.refused_callers.contains_key(&(shard, called)) {
-            *self.refused_callers.entry((shard, called)).or_default() += 1;
+    pub fn note_refused_caller(&mut self, room: (ShardId, InboundRoom), now: ShardTime, caller: SocketAddr) {
+        if self.refused_callers.len() < MOST_CALLED || self.refused_callers.contains_key(&room) {
+            self.refused_callers.entry(room).or_insert(Refusals::at(now)).count(now, caller);
         }
     }
 

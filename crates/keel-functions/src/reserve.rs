@@ -16,6 +16,11 @@ const EVEN_SHARES: usize = 4;
 /// though no more than one part in this many of the whole.
 const SHARE_OF_WHOLE: usize = 64;
 
+/// How many records the reserves of so many `shards` need beside these `records`.
+pub fn reserve_beside(records: u64, shards: u16) -> u64 {
+    records.div_ceil(PART as u64 - 1).min(LARGEST as u64 * u64::from(shards))
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reserve {
     size: usize,
@@ -28,6 +33,10 @@ impl Reserve {
     pub fn new(whole: usize, even_share: f64) -> Self {
         let assured = (EVEN_SHARES as f64 * even_share).ceil() as usize;
         Self { size: (whole / PART).min(LARGEST), assured: assured.min(whole / SHARE_OF_WHOLE).max(1) }
+    }
+
+    pub fn size(self) -> usize {
+        self.size
     }
 
     /// How many a subscriber may hold while `free` are free, if so few are that there is a limit.

@@ -1,6 +1,7 @@
 //! The gateway for FTP: what it makes of the commands that a subscriber sends. Nothing here changes a packet.
 
 pub(crate) mod argument;
+pub(crate) mod data_ports;
 pub(crate) mod records;
 pub(crate) mod stream;
 

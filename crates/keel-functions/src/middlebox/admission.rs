@@ -13,7 +13,9 @@ use crate::occupancy::FlowCounts;
 use crate::plan::{ClassPlan, NatPlan, Translation};
 use crate::rate_limiter::Metered;
 use crate::reserve::Reserve;
-use crate::{DropReason, Filtering, Flow, Layout, Occupancy, State, SubscriberId, former, mapping};
+use crate::{
+    DropReason, Filtering, Flow, InboundRoom, Layout, Occupancy, State, SubscriberId, former, mapping,
+};
 
 impl<L: Layout> Middlebox<L> {
     /// Rules that are known to have been replaced let nothing new through. The sender is not told, so that it tries again.
@@ -103,11 +105,18 @@ impl<L: Layout> Middlebox<L> {
         state.vacancies().min(room.saturating_sub(used).max(1))
     }
 
-    /// By how many flows a subscriber is over the quota at which callers are refused. Its own flows can take it beyond that.
-    pub fn inbound_excess(&self, occupancy: &crate::Occupancy, subscriber: SubscriberId) -> u32 {
-        let live =
-            occupancy.own_flows_and_records(subscriber).0.live + occupancy.inbound().of(subscriber).live;
-        live.saturating_sub(Self::inbound_quota(self.plan.class_of(subscriber)))
+    /// How many flows from outside a `room` has, and by how many it is beyond where callers may be refused. A subscriber's own flows
+    /// can take it beyond its quota, and the shard's share refuses some throughout its reserve.
+    pub fn inbound_flows_and_excess(&self, state: &State<'_, L>, room: InboundRoom) -> (usize, usize) {
+        let occupancy = state.derived();
+        let InboundRoom::Subscriber(subscriber) = room else {
+            let (taken, limit) = (occupancy.inbound_records(), self.inbound_limit(state));
+            return (taken, (taken + Reserve::new(limit, 0.0).size()).saturating_sub(limit));
+        };
+        let inbound = occupancy.inbound().of(subscriber);
+        let live = occupancy.own_flows_and_records(subscriber).0.live + inbound.live;
+        let excess = live.saturating_sub(Self::inbound_quota(self.plan.class_of(subscriber)));
+        (inbound.total() as usize, excess as usize)
     }
 
     /// Behind a NAT the subscriber did not ask to be a server, so the outside gets less than it does itself.
@@ -130,7 +139,7 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// [Where](former::place_for) the connection of `flow` can be kept when `opener` replaces it. A place that is vacant
-    /// takes a record, as a new flow would.
+    /// takes a record, as a new flow would, and a subscriber has no more such records than it may have closed connections.
     #[cold]
     pub(super) fn room_for_former(
         &self,
@@ -141,8 +150,11 @@ impl<L: Layout> Middlebox<L> {
         let (subscriber, (place, slot)) = (flow.subscriber(), former::place_for(state, &self.plan, flow));
         let records = state.derived().own_flows_and_records(subscriber).1.unwrap_or(0);
         let is_called = self.is_reopened_by_called(state, flow, opener);
+        let (held, quotas) =
+            (state.derived().formers().opened_by(opener, subscriber), &self.plan.class_of(subscriber).quotas);
         match opener {
             _ if slot.is_some() => Ok((place, slot)),
+            _ if held >= quotas.closed_flows.max(former::PLACES as u32) => Err(DropReason::ClosedQuota),
             _ if state.vacancies() == 0 => Err(DropReason::TableFull),
             Side::Inside if !self.table_has_room(state, subscriber, records) => Err(DropReason::TableFull),
             Side::Outside
@@ -340,8 +352,10 @@ impl<L: Layout> Middlebox<L> {
         let occupancy = state.derived();
         if let (_, None) = occupancy.own_flows_and_records(subscriber) {
             // Where nothing is translated, a scan of the subscribers' prefixes would make an entry for each address.
+            // Those that only sleepers keep count as free, until they must give way.
+            let dormant = if occupancy.is_short_of_entries() { 0 } else { occupancy.dormant_subscribers() };
             let kept = occupancy.inbound().subscribers();
-            return kept < self.inbound_share_of(kept, occupancy.vacant_subscribers());
+            return kept < self.inbound_share_of(kept, occupancy.vacant_subscribers() + dormant);
         }
         let is_in_use = match mapping {
             Some((_, mapping)) => {

@@ -11,7 +11,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::RangeInclusive;
 
 use keel_packet::{Headers, Protocol};
-use keel_state::{Derived, ShardId, ShardTime, Side, Slot, Vitality};
+use keel_state::{ShardId, ShardTime, Side, Slot, Vitality};
 
 use super::Middlebox;
 use super::effort::MOST;
@@ -216,10 +216,7 @@ impl<L: Layout> Middlebox<L> {
         subscriber: SubscriberId,
     ) -> [Option<Need>; 2] {
         let occupancy = state.derived();
-        let lacks_entry = || {
-            occupancy.own_flows_and_records(subscriber).1.is_none()
-                && 7 * occupancy.vacant_subscribers() <= Derived::<Flow<L>>::used(occupancy)[0] as usize
-        };
+        let lacks_entry = || !occupancy.has_subscriber(subscriber) && occupancy.is_short_of_entries();
         let translated = self.plan.nat.as_ref().zip(self.plan.class_of(subscriber).translation);
         match (reason, translated) {
             (DropReason::TableFull, _) => [Some(Need::Record), None],

@@ -83,10 +83,14 @@ impl<L: Layout> Middlebox<L> {
         grant: Grant,
     ) -> Option<(Slot, Flow<L>)> {
         let Grant::Own(translation) = grant else { return None };
-        let key = flow::pack::<L>(Side::Inside, Protocol::Tcp, [inside, server.with_port(DATA_PORT)], false);
-        let slot = state.find(flow::index_for(Side::Inside), key)?;
+        let called_from = |port| {
+            let key = flow::pack::<L>(Side::Inside, Protocol::Tcp, [inside, server.with_port(port)], false);
+            state.find(flow::index_for(Side::Inside), key)
+        };
+        let slot = called_from(DATA_PORT).or_else(|| called_from(self.data_ports.of(server.address())?))?;
         let last = state.get(slot);
         (last.holds_port()
+            && (last.remote().port() == DATA_PORT || last.client() == Side::Outside)
             && (last.is_resting() || last.is_finished())
             && !former::is_any_left(state, &last)
             && self.plan.has_subscriber_of(&last)

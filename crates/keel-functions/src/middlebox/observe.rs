@@ -8,7 +8,7 @@ use keel_state::Side;
 use super::{Middlebox, Parsed, Path};
 use crate::drop_counts::DropCounter;
 use crate::recent_drops::RecentDrops;
-use crate::{DropReason, Drops, Layout, Realm, Room, State, SubscriberId, flow, mapping};
+use crate::{DropReason, Drops, InboundRoom, Layout, Realm, Room, State, SubscriberId, flow, mapping};
 
 impl<L: Layout> Middlebox<L> {
     /// From now on it remembers each subscriber's recent drops, and counts those of each address, in 2.5 MB.
@@ -50,15 +50,18 @@ impl<L: Layout> Middlebox<L> {
         let (Some(subscriber), Ok((source, destination))) = (subscriber, ip::addresses(packet)) else {
             return;
         };
-        if parsed.side == Side::Outside
-            && matches!(reason, DropReason::Quota | DropReason::ClosedQuota | DropReason::InboundShare)
-        {
-            self.drop_counter.note_refused_caller(state.shard(), subscriber);
-        }
         let address = if parsed.side == Side::Inside { destination } else { source };
         let port =
             headers::<L>(parsed, packet).map_or(0, |it| flow::local_and_remote(parsed.side, &it).1.port());
         self.recent_drops.note(self.calendar_s(), subscriber, parsed.side, reason, (address, port));
+        let room = match (parsed.side, reason) {
+            (Side::Outside, DropReason::Quota | DropReason::ClosedQuota) => {
+                InboundRoom::Subscriber(subscriber)
+            }
+            (Side::Outside, DropReason::InboundShare) => InboundRoom::Shard,
+            _ => return,
+        };
+        self.drop_counter.note_refused_caller((state.shard(), room), state.now(), (address, port).into());
     }
 
     /// The subscriber that a packet is from or for, as it arrived. One for the pool must have a flow or a mapping, if only one that rests.

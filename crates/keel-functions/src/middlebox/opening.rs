@@ -312,6 +312,7 @@ impl<L: Layout> Middlebox<L> {
                 let flow = state.get(slot).called_by(headers).with_nat64_prefix(prefix);
                 if let Some((slot, _)) = ended {
                     self.make_way(state, slot, &flow);
+                    self.data_ports.note((headers.source.address(), headers.source.port()).into());
                 }
                 Ok((flow, Place::Inherited(slot)))
             }

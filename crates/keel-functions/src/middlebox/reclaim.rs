@@ -13,7 +13,7 @@ use crate::tcp::Phase;
 use crate::{DropReason, Flow, Layout, Note, State, former, listing, mapping};
 
 /// A server takes no new connection on the ends of one that it has closed for this long, if it is like Linux.
-const TIME_WAIT_MS: i32 = 60_000;
+const TIME_WAIT_MS: u32 = 60_000;
 /// So many such servers are remembered for each record that a subscriber has, so that what limits those limits these too.
 const REMEMBERED_FOR_RECORD: u32 = 4;
 
@@ -72,10 +72,14 @@ impl<L: Layout> Middlebox<L> {
 
     /// For how much longer the server of a `closed` connection may refuse another on the same ends.
     fn time_wait_ms(&self, state: &State<'_, L>, closed: &Flow<L>) -> u32 {
-        match closed.is_resting() {
-            true => 0,
-            false => TIME_WAIT_MS.saturating_sub(self.plan.idle_ms(state.now(), closed).max(0)).max(0) as u32,
-        }
+        let idle_ms = match closed.is_resting() {
+            true => {
+                let left_ms = closed.deadline.millis_since(state.now()).max(0) as u32;
+                self.plan.idle_timeout(closed).millis() + self.rest_ms_after(closed).saturating_sub(left_ms)
+            }
+            false => self.plan.idle_ms(state.now(), closed).max(0) as u32,
+        };
+        TIME_WAIT_MS.saturating_sub(idle_ms)
     }
 
     /// Remembers that for one whose record has just been removed. Its port may come free again sooner.

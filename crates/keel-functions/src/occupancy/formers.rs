@@ -8,7 +8,8 @@ use crate::{Flow, Layout, SubscriberId};
 
 #[derive(Default)]
 pub(crate) struct Formers {
-    own: Counts,
+    /// By their subscriber and that side.
+    by_subscriber: Counts<2>,
     inbound: usize,
     /// The SYNs that wait, by their external and inside ends.
     waiting: Counts<2>,
@@ -18,7 +19,13 @@ impl Formers {
     /// Those of the flows that a subscriber opened.
     #[inline]
     pub fn of(&self, subscriber: SubscriberId) -> u32 {
-        self.own.of([subscriber.to_bits()])
+        self.opened_by(Side::Inside, subscriber)
+    }
+
+    /// Those of a subscriber's flows that this side opened.
+    #[inline]
+    pub fn opened_by(&self, side: Side, subscriber: SubscriberId) -> u32 {
+        self.by_subscriber.of([subscriber.to_bits(), side as u64])
     }
 
     /// Those of all flows from outside.
@@ -35,9 +42,9 @@ impl Formers {
     /// Counts a record in, with a `step` of 1, or out, with -1.
     #[cold]
     pub(super) fn count<L: Layout>(&mut self, former: &Flow<L>, step: i32) {
-        match former.opener() {
-            Side::Inside => _ = self.own.add([former.subscriber().to_bits()], step),
-            Side::Outside => self.inbound = self.inbound.strict_add_signed(step as isize),
+        self.by_subscriber.add([former.subscriber().to_bits(), former.opener() as u64], step);
+        if former.opener() == Side::Outside {
+            self.inbound = self.inbound.strict_add_signed(step as isize);
         }
         if former.is_waiting_syn() {
             self.waiting.add(ends_of(former.as_ipv4()), step);

@@ -56,6 +56,12 @@ impl Subscriber {
     pub fn records(&self) -> u32 {
         self.records
     }
+
+    /// Whether it has flows that sleep, and none of its own that is awake.
+    #[inline(always)]
+    pub fn is_dormant(&self) -> bool {
+        self.sleepers > 0 && self.flows.total() == 0
+    }
 }
 
 /// Over 95% of the subscribers are among so many entries, from their home on.

@@ -1,17 +1,9 @@
-//! Which addresses can be done without while they are flooded, and which flows a flood may have left behind.
+//! Which addresses can be done without while they are flooded.
 
 use std::net::Ipv4Addr;
-use std::time::Duration;
-
-use keel_packet::Protocol;
-use keel_state::{ShardTime, Side};
 
 use super::{Plan, SettingsError};
-use crate::{AddressRange, Flow, Layout};
-
-/// How much speaks for a real caller behind a flow from outside: more packets, and having been there for longer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Credence(u64, Duration);
+use crate::AddressRange;
 
 impl Plan {
     /// Whether an address's subscribers can be moved off it, while some others are `avoided` already. If not, says why.
@@ -77,25 +69,5 @@ impl Plan {
             .exclude
             .extend(AddressRange::runs(&Vec::from_iter(addresses.iter().copied().filter(is_spare))));
         self.with_policy(&policy)
-    }
-
-    /// `None` unless the record is a flow from outside that never became an exchange, and has been silent for this long: a TCP
-    /// connection whose handshake never ended, or another flow that its subscriber has never answered.
-    pub fn credence_of<L: Layout>(
-        &self,
-        now: ShardTime,
-        flow: &Flow<L>,
-        silence: Duration,
-    ) -> Option<Credence> {
-        if !flow.is_flow() || flow.is_resting() || flow.is_asleep() || flow.opener() != Side::Outside {
-            return None;
-        }
-        let is_exchange = match flow.protocol() {
-            // A server answers a forged SYN just as readily.
-            Protocol::Tcp => flow.tcp.has_opened() || flow.has_former(),
-            _ => flow.is_answered(),
-        };
-        let silent_for = Duration::from_millis(self.idle_ms(now, flow).max(0) as u64);
-        (!is_exchange && silent_for >= silence).then(|| Credence(flow.packets(), silent_for))
     }
 }

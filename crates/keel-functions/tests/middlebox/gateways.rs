@@ -47,6 +47,8 @@ struct Control<L: Layout = keel_functions::Narrow> {
     rig: Rig<L>,
     external: SocketAddrV4,
     make: Box<Make>,
+    /// After each thing that the client says.
+    takes_over: bool,
 }
 
 impl Control {
@@ -60,13 +62,15 @@ impl<L: Layout> Control<L> {
         let external = ends(&rig.send(Inside, &make(&Tcp::syn(0), b"")).unwrap()).0;
         rig.send(Outside, &Tcp::syn(0).ack(1).between(FTP, external)).unwrap();
         rig.send(Inside, &make(&Tcp::at(1).ack(1), b"")).unwrap();
-        Self { rig, external, make: Box::new(make) }
+        Self { rig, external, make: Box::new(make), takes_over: true }
     }
 
-    /// The number and the text that the server gets. A takeover follows.
+    /// The number and the text that the server gets.
     fn say(&mut self, at: usize, text: &str) -> Result<(usize, String), DropReason> {
         let left = self.rig.send(Inside, &(self.make)(&Tcp::at(at as u32).ack(1), text.as_bytes()))?;
-        self.rig.take_over();
+        if self.takes_over {
+            self.rig.take_over();
+        }
         let (sequence, _, text) = contents(&left);
         Ok((sequence as usize, text))
     }
@@ -225,11 +229,13 @@ struct Client {
     control: Control,
     /// The next number of the client, as it and the server know it.
     at: [usize; 2],
+    /// The end that the server calls from.
+    data: SocketAddrV4,
 }
 
 impl Client {
     fn new(changes: &str) -> Self {
-        Self { control: Control::new(&format!("{ON}{changes}")), at: [1, 1] }
+        Self { control: Control::new(&format!("{ON}{changes}")), at: [1, 1], data: DATA }
     }
 
     /// The end that the server is told for a `port`.
@@ -244,13 +250,13 @@ impl Client {
 
     /// The server calls with this `first` number, and both ends then send `more`.
     fn connect(&mut self, port: u16, external: SocketAddrV4, first: u32, more: &[fn(u32) -> Tcp]) {
-        let (rig, inside) = (&mut self.control.rig, with_port(CLIENT, port));
-        assert_eq!(rig.inbound(&Tcp::syn(first).between(DATA, external)), Ok(inside));
-        assert_eq!(rig.outbound(&Tcp::syn(first).ack(first + 1).between(inside, DATA)), Ok(external));
-        assert_eq!(rig.inbound(&Tcp::at(first + 1).ack(first + 1).between(DATA, external)), Ok(inside));
+        let (rig, inside, data) = (&mut self.control.rig, with_port(CLIENT, port), self.data);
+        assert_eq!(rig.inbound(&Tcp::syn(first).between(data, external)), Ok(inside));
+        assert_eq!(rig.outbound(&Tcp::syn(first).ack(first + 1).between(inside, data)), Ok(external));
+        assert_eq!(rig.inbound(&Tcp::at(first + 1).ack(first + 1).between(data, external)), Ok(inside));
         for (at, segment) in (first + 1..).zip(more) {
-            assert_eq!(rig.inbound(&segment(at).ack(at).between(DATA, external)), Ok(inside));
-            assert_eq!(rig.outbound(&segment(at).ack(at).between(inside, DATA)), Ok(external));
+            assert_eq!(rig.inbound(&segment(at).ack(at).between(data, external)), Ok(inside));
+            assert_eq!(rig.outbound(&segment(at).ack(at).between(inside, data)), Ok(external));
         }
     }
 
@@ -446,6 +452,18 @@ fn a_data_port_keeps_its_external_one_from_file_to_file() {
     let (external, records) = (client.transfer(6000, 1000), client.control.rig.records().len());
     for (first, pause_s) in [(900_000, 0), (5_000_000, 0), (7_000_000, 250)] {
         wait(&mut client.control.rig, pause_s);
+        assert_eq!((client.transfer(6000, first), client.control.rig.records().len()), (external, records));
+    }
+}
+
+/// The owner learns that port from the second file.
+#[test]
+fn so_it_does_if_the_server_calls_from_another_fixed_port() {
+    let mut client = Client { data: with_port(FTP, 2020), ..Client::new("") };
+    client.control.takes_over = false;
+    client.transfer(6000, 1000);
+    let (external, records) = (client.transfer(6000, 500_000), client.control.rig.records().len());
+    for first in [900_000, 5_000_000, 7_000_000] {
         assert_eq!((client.transfer(6000, first), client.control.rig.records().len()), (external, records));
     }
 }

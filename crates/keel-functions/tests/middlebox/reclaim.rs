@@ -113,3 +113,21 @@ fn what_is_remembered_of_reused_ports_stays_within_the_subscribers_limits() {
         assert_eq!(rig.records().len(), most, "{limits}");
     }
 }
+
+#[test]
+fn nor_does_one_see_them_if_the_closed_connections_port_rests_by_then() {
+    for kind in ["per-flow", "endpoint-independent"] {
+        let mut rig = Rig::new(&format!("{FOUR_PORTS}nat.mapping = '{kind}'\ntimeouts.tcp_transitory_s = 5"));
+        for n in 1..=4 {
+            open(&mut rig, subscriber(1, n), SERVER).unwrap();
+            let last = nearly_close(&mut rig, subscriber(1, n), SERVER);
+            rig.outbound(&last).unwrap();
+        }
+        for seconds in [8, 50] {
+            crate::forwards::wait(&mut rig, seconds);
+            assert_eq!(open(&mut rig, subscriber(1, 5), SERVER), Err(Quota), "{kind}");
+        }
+        crate::forwards::wait(&mut rig, 4);
+        assert_eq!(open(&mut rig, subscriber(1, 5), SERVER).is_ok(), kind == "per-flow");
+    }
+}

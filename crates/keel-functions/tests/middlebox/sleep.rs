@@ -443,6 +443,27 @@ fn sleepers_take_nothing_from_the_share_of_callers() {
 }
 
 #[test]
+fn nor_do_the_entries_of_subscribers_that_have_only_sleepers() {
+    let callers_let_in = |sleepers: u32, awake: u32| {
+        let mut rig = Rig::new("nat.enabled = false\nfirewall.rules = [{ action = 'accept' }]");
+        (0..sleepers)
+            .for_each(|it| [1, 2].into_iter().for_each(|port| _ = rig.open(subscriber(it, port)).unwrap()));
+        rig.pair.set_cuts(&[Cut::Suspected]);
+        rig.wait(301.0);
+        (0..awake).for_each(|it| _ = rig.open(subscriber(it, 1 + 2 * (it % 2) as u16)).unwrap());
+        rig.take_over();
+        let call = |&number: &u32| {
+            rig.wait(0.001);
+            rig.inbound(&udp(SERVER, subscriber(5000 + number, 8443))).is_ok()
+        };
+        (0..1000).filter(call).count()
+    };
+    for (awake, usual) in [(0, 500), (400, 400)] {
+        assert_eq!([0, 1000, 1700, 2000].map(|sleepers| callers_let_in(sleepers, awake)), [usual; 4]);
+    }
+}
+
+#[test]
 fn once_half_of_an_address_is_taken_a_home_uses_its_sleepers_ports_before_another_block() {
     for (homes, takes_more) in [(4, true), (40, false)] {
         let mut rig = Rig::new("nat.port_block = 16\nnat.first_port = 64512");

@@ -777,3 +777,31 @@ fn one_that_is_not_shut_waits_for_a_place_in_the_quota() {
     assert_eq!([tcp.server(from_server(FIRST).data(1)), tcp.client(from_client(FIRST))], [PASS; 2]);
     assert_eq!(tcp.rig.open(CLIENT), Err(DropReason::Quota));
 }
+
+#[test]
+fn a_subscriber_has_no_more_former_connections_than_its_closed_limit_whoever_opens_them() {
+    use crate::rig::Rig;
+    use crate::wire::with_port;
+
+    let limits = "nat.enabled = false\nfirewall.rules = [{ action = 'accept' }]\n\
+        subscribers = { flow_limit = 4, closed_limit = 6 }";
+    for opener in [Side::Inside, Side::Outside] {
+        let (mut rig, mut refusals) = (Rig::new(limits), Vec::new());
+        for (first, port) in (1..=5).flat_map(|round| (1..=4).map(move |port| (round * 300_000_000, port))) {
+            let mut ends = [with_port(CLIENT, port), SERVER];
+            ends.rotate_left(usize::from(opener == Side::Outside));
+            rig.send(opener, &Tcp::syn(first).between(ends[0], ends[1])).unwrap();
+            match rig
+                .send_as_it_is(opener.opposite(), &Tcp::syn(first).ack(first + 1).between(ends[1], ends[0]))
+            {
+                Ok(_) => {
+                    _ = rig
+                        .send(opener, &Tcp::at(first + 1).ack(first + 1).between(ends[0], ends[1]))
+                        .unwrap()
+                }
+                Err(reason) => refusals.push(reason),
+            }
+        }
+        assert_eq!((rig.records().len(), refusals), (4 + 6, vec![DropReason::ClosedQuota; 10]), "{opener:?}");
+    }
+}

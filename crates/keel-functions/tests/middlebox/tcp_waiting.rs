@@ -209,7 +209,11 @@ fn the_syns_that_wait_take_no_more_of_the_reserve_than_their_callers_flows_could
     for (&server, &port) in servers.iter().zip(&ports) {
         rig.inbound(&Tcp::syn(CALLERS).between(server, port)).unwrap();
     }
-    assert_eq!(rig.records().iter().filter(|it| it.is_waiting_syn()).count(), 1);
+    assert_eq!(
+        rig.records().iter().filter(|it| it.is_waiting_syn()).count(),
+        3,
+        "a sixteenth of the reserve"
+    );
 }
 
 #[test]

@@ -283,7 +283,7 @@ impl Cluster {
         let (owner, plan) = (self.rig.pair.owner(), self.plan());
         let of_shard = |shard| {
             let (now, plan) = (owner.owned_time(self.rig.pair.now(), shard).unwrap(), &plan);
-            self.flows_in(shard).filter(move |it| plan.credence_of(now, it, Duration::from_secs(3)).is_some())
+            self.flows_in(shard).filter(move |it| plan.as_stray(now, it, Duration::from_secs(3)).is_some())
         };
         self.shards().flat_map(of_shard).map(|it| listed(it).0).collect()
     }

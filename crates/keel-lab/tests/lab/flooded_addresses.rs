@@ -295,3 +295,38 @@ fn idle_exchanges_outlast_a_flood_whose_end_only_the_last_owner_saw() -> Result<
     }
     Ok(())
 }
+
+/// The shard's share has about 250 places, and the collector's quota 200.
+#[test]
+fn a_scan_gives_way_to_a_caller_and_no_quiet_sender_does() -> Result<()> {
+    let forward = |host, port| {
+        format!("{{protocol='udp', external='198.18.0.0:{port}', inside='100.64.0.{host}:{port}'}}")
+    };
+    let forwards = format!(
+        "nat.forwards=[{}]",
+        [(1, 514), (2, 2), (3, 3)].map(|(host, port)| forward(host, port)).join(",")
+    );
+    let settings = [&forwards, "subscribers.flow_limit=400", "flows.max=1000"];
+    let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, calm: true, ..spec(3, &settings)? })?;
+    let at = |port| SocketAddrV4::new(Ipv4Addr::new(198, 18, 0, 0), port);
+    let collector = udp(&lab, Side::Inside, subscriber(1, 514))?;
+    for port in 100..116 {
+        deliver(&udp(&lab, Side::Outside, server(1, port))?, at(514), &collector)?;
+    }
+    wait::sleep(Duration::from_secs(1))?;
+    let forger = Forger::new(&lab.host(Side::Outside))?;
+    for number in 0..1000 {
+        let scanner = SocketAddrV4::new(Ipv4Addr::from_bits(0xc613_1000 + number), 9);
+        forger.send(&udp_packet(scanner, at(2 + number as u16 % 2), b"scan")?)?;
+    }
+    let caller = udp(&lab, Side::Outside, server(1, 70))?;
+    wait::until("the scan to be refused", || {
+        (lab.counter("drop_inbound_share")? > 500).then_some(()).context("it is not")
+    })?;
+    expect_blocked(&caller, at(514), &collector)?;
+    deliver(&caller, at(514), &collector)?;
+    let flows = lab.keel(&["flows", "--remote", "198.19.0.1"])?;
+    let count = flows.lines().filter(|it| it.contains("198.19.0.1:")).count();
+    ensure!(count == 17, "quiet senders were ended: {flows}");
+    Ok(())
+}

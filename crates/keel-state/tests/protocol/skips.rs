@@ -173,10 +173,10 @@ fn a_rest_ends_after_one_jump_of_weeks() {
     for (days, holders) in [(25, None), (40, None), (49, None), (3650, None), (30, Some([1, 2]))] {
         let mut shard = Shard::new();
         shard.begin_rest();
-        shard.run(Duration::from_secs(1));
+        shard.run(10 * STEP);
         shard.jump(0, Duration::from_hours(days * 24));
         shard.run(Duration::from_secs(1));
         holders.into_iter().for_each(|it| shard.give_to(it));
-        shard.expect_rest(IDLE - Duration::from_secs(2));
+        shard.expect_rest(IDLE - Duration::from_secs(1) - 10 * STEP);
     }
 }

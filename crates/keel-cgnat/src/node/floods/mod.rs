@@ -4,6 +4,7 @@ mod blackholes;
 mod board;
 mod callers;
 mod defence;
+mod traces;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use keel_state::Engine;
 use tokio::time::sleep;
 
 pub(super) use self::board::Board;
+use self::callers::Callers;
 use self::defence::Defence;
 use crate::config::Config;
 
@@ -27,23 +29,21 @@ pub(super) fn start<L: Layout>(config: &Config, node: &Handle) -> Board {
 }
 
 async fn watch<L: Layout>(node: Handle, board: Board) {
-    let (mut making_room, mut counted_at) = (tokio::spawn(async {}), vec![Instant::now(); node.workers()]);
+    let (mut callers, mut counted_at) = (Callers::default(), vec![Instant::now(); node.workers()]);
     loop {
         sleep(COUNT_EVERY).await;
-        let (mut by_address, mut refused) = (BTreeMap::new(), BTreeMap::new());
+        let mut by_address = BTreeMap::new();
         for (worker, counted_at) in counted_at.iter_mut().enumerate() {
-            let take = |engine: &mut Engine<Middlebox<L>>, _| {
-                (engine.function_mut().take_drop_counts(), Instant::now())
+            let take = |engine: &mut Engine<Middlebox<L>>, now| {
+                (engine.function_mut().take_drop_counts(), Callers::shards_of(engine, now), Instant::now())
             };
-            let Some((counts, at)) = node.ask_worker(worker, take).await else { continue };
+            let Some((counts, shards, at)) = node.ask_worker(worker, take).await else { continue };
             let seconds = (at - std::mem::replace(counted_at, at)).as_secs_f64();
             add_rates(&mut by_address, counts.by_address, seconds);
-            add_rates(&mut refused, counts.refused_callers, seconds);
+            callers.note((&node, worker), &shards, counts.refused_callers, seconds);
         }
         board.set_rates(by_address);
-        if making_room.is_finished() && !refused.is_empty() {
-            making_room = tokio::spawn(callers::make_room::<L>(node.clone(), refused));
-        }
+        callers.make_room::<L>(&node).await;
     }
 }
 
