@@ -98,12 +98,12 @@ impl Choices {
     }
 
     /// `flows.max`. Where nothing is known of the load, it is that setting's default.
-    pub fn flows(&self, prefixes: &[Ipv4Net], has_log: bool) -> u64 {
+    pub fn flows(&self, prefixes: &[Ipv4Net], has_log: bool, shards: u16) -> u64 {
         let least = FlowSettings::default().max as u64;
         let is_known = self.max_subscribers.is_some() || self.flows_per_subscriber_s.is_some();
         let flows_per_s = f64::from(self.max_subscribers(prefixes))
             * self.flows_per_subscriber_s.unwrap_or(demand::USUAL_FLOWS_PER_S);
-        let needed = is_known.then(|| demand::records(flows_per_s, &self.settings(has_log)) as u64);
+        let needed = is_known.then(|| demand::records(flows_per_s, shards, &self.settings(has_log)) as u64);
         self.flows.unwrap_or(needed.unwrap_or(0).next_multiple_of(ROUNDING).max(least))
     }
 
@@ -128,9 +128,9 @@ impl Choices {
             .expect("the flags have been checked")
     }
 
-    pub fn fill(&self, file: &mut Template, prefixes: &[Ipv4Net], has_log: bool) {
+    pub fn fill(&self, file: &mut Template, prefixes: &[Ipv4Net], has_log: bool, shards: u16) {
         file.section("subscribers").set("max", self.max_subscribers(prefixes));
-        file.section("flows").set("max", self.flows(prefixes, has_log) as i64);
+        file.section("flows").set("max", self.flows(prefixes, has_log, shards) as i64);
         self.given().for_each(|(section, key, value)| _ = file.section(section).set(key, value));
     }
 }

@@ -295,7 +295,8 @@ impl Init {
 
     fn shards(&self) -> u16 {
         let for_workers = SHARDS_PER_WORKER * self.workers_when_grown().max(LEAST_WORKERS);
-        let flows = self.choices.flows(&self.subscribers, !self.no_log) as f64
+        // Without the reserves, which follow from the shards.
+        let flows = self.choices.flows(&self.subscribers, !self.no_log, 0) as f64
             * self.choices.growth(&self.subscribers);
         let fitting = for_workers.max((flows / FLOWS_PER_SHARD).ceil() as usize).min(self.addresses());
         let fitting = fitting.min(shard_limit::most_shards(self.nodes.len(), COPIES));
@@ -361,7 +362,7 @@ impl Init {
         file.section("cluster").set("key_file", KEY_FILE).set("shards", u32::from(shards));
         self.fill_wire(&mut file, number);
         file.section("subscribers").set("prefixes", strings(&self.subscribers));
-        self.choices.fill(&mut file, &self.subscribers, !self.no_log);
+        self.choices.fill(&mut file, &self.subscribers, !self.no_log, self.shards());
         file.section("nat").set("pool", strings(&self.pool)).set("gateways", strings(&["ftp"]));
         if !self.no_log {
             file.section("log").set("directory", LOG_DIRECTORY);

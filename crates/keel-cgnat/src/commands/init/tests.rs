@@ -159,7 +159,7 @@ fn tables_follow_the_timeouts_and_shards_the_size_to_grow_to() {
         ("--workers 1".to_owned(), None, "--pool"),
         ("--pool 10.9.0.0/24".to_owned(), None, "flows.max = 4000000"),
         (small.to_owned(), None, "flows.max = 9000000"),
-        (format!("{small} --udp-s 120 --tcp-transitory-s 60 --port-rest-s 60"), None, "flows.max = 4500000"),
+        (format!("{small} --udp-s 120 --tcp-transitory-s 60 --port-rest-s 60"), None, "flows.max = 4700000"),
         (format!("{small} --grow-to 160000"), None, "cluster.shards = 144"),
         (format!("{small} --grow-to 8000000"), None, "600 workers, and 300 shards"),
         (
