@@ -13,10 +13,18 @@ One machine cannot answer these: from 24 nodes its CPUs saturate, and its networ
 | Be wary of one path, and not of all | Not built. A node is given up only once the idle paths to its relays are known to be bad too, and those show no loss until they are probed. It would also leave the 4,700 small probes a second |
 | Be wary for a short time only | Not built. On a network that always loses a little, a worker is always wary |
 | Slow the heartbeats too | Not built. Their interval is in every rule of the detector, and they are a quarter of the datagrams |
-| Spread all rounds of probes with the failure timeout | Chosen. A timeout of 150 ms makes them three times as long, which is the pace at which 0480's machines settled. Probes that a peer asks for are not slowed, and 16 small and 4 full-size ones always have their turn |
+| Spread all rounds of probes with the failure timeout | Built, and run below. A timeout of 150 ms makes them three times as long, which is the pace at which 0480's machines settled. Probes that a peer asks for are not slowed, and 16 small and 4 full-size ones always have their turn |
+| The same, but [hurry after a loss](0600-hurrying-probes.patch) | Built. It wins back little, since the peers that have seen no loss do not hurry |
+| Spread them only for 10 s after a peer was lost and came straight back | **Chosen, after the runs below.** That is the collapse's own sign, and a timeout that is merely raised costs nothing |
 
-**What it costs.** With over 16 paths and the timeout at its ceiling, a dead path that carries nothing is found after up to 240 ms, where it took 80. A busy one is found as before.
-A shrunken MTU on an idle path is first seen after up to 160 ms, where it took 60. Both are by calculation.
+We had calculated that spreading would cost a small MTU 100 ms. The simulator showed twice that, which broke the promise of a takeover on every cluster whose timeout is raised. In ms, on 48 nodes with a timeout of 150, over eight seeds:
+
+| Until a node is given up | Not spread | Spread | Full-size ones alone | With hurrying |
+|---|---|---|---|---|
+| Its MTU is too small | 239 to 265 | 392 to 464 | 289 to 403 | 362 to 485 |
+| All its paths are dead | 217 to 286 | 310 to 347 | 210 to 263 | 281 to 345 |
+
+**What it costs** is the second column, but only within 10 s of a stall that outlasted a timeout of over 50 ms. The chosen rule has not run on 48 machines: with no failover it sends what runs 1 and 3 did, and amid failovers what runs 5 and 6 did.
 
 ## How
 48 virtual machines of 8 vCPUs (Zen 4), not chosen, with two workers, six zones, `direct` steering and an MTU of 9000. Keel's timers are the defaults. Each row is one run, in the order 1, 2, 5, 6, 4, 3. It took 116 core-hours.

@@ -18,7 +18,10 @@ use crate::Settings;
 const HEADROOM: u32 = 3;
 /// A late heartbeat counts for half as much after each stretch of this length.
 const HALF_LIFE: Duration = Duration::from_secs(15);
-/// Probes keep their full pace while the timeout is no longer than this many heartbeats.
+/// A peer that is in contact again this soon after one was lost had not failed. The cluster is *crowded* for a while after that.
+const BACK_WITHIN: Duration = Duration::from_secs(1);
+const CROWDED_FOR: Duration = Duration::from_secs(10);
+/// Probes keep their full pace even then, while the timeout is no longer than this many heartbeats.
 const BEATS_AT_FULL_PACE: u16 = 5;
 
 /// The timers that one node proposes, or those that are in force.
@@ -51,11 +54,6 @@ impl Timers {
         self.timeout() / 2
     }
 
-    /// How many times longer the probes take to go round. A long timeout shows that servers or links are short of room.
-    pub(crate) fn probe_spread(self) -> usize {
-        self.timeout_ms.div_ceil(self.heartbeat_ms.saturating_mul(BEATS_AT_FULL_PACE).max(1)).max(1).into()
-    }
-
     pub(crate) fn slower(self, other: Self) -> Self {
         Self {
             heartbeat_ms: self.heartbeat_ms.max(other.heartbeat_ms),
@@ -86,5 +84,29 @@ impl Lateness {
 
     fn at(&self, now: Time) -> Duration {
         self.worst.mul_f64((-now.since(self.seen_at).div_duration_f64(HALF_LIFE)).exp2())
+    }
+}
+
+/// Silences that outlast the timeout and end by themselves. They show that servers or links are short of room, which probes add to.
+#[derive(Default)]
+pub(crate) struct Crowding {
+    lost_at: Option<Time>,
+    until: Time,
+}
+
+impl Crowding {
+    /// Takes in that a peer has been lost, or is in contact again.
+    pub fn note(&mut self, now: Time, is_in_contact: bool) {
+        if !is_in_contact {
+            self.lost_at = Some(now);
+        } else if self.lost_at.is_some_and(|at| now.since(at) < BACK_WITHIN) {
+            self.until = now + CROWDED_FOR;
+        }
+    }
+
+    /// How many times longer the probes are to take to go round.
+    pub fn probe_spread(&self, now: Time, timers: Timers) -> usize {
+        let at_full_pace = timers.heartbeat_ms.saturating_mul(BEATS_AT_FULL_PACE).max(1);
+        if now < self.until { timers.timeout_ms.div_ceil(at_full_pace).max(1).into() } else { 1 }
     }
 }

@@ -49,21 +49,6 @@ fn a_question_is_answered_though_a_later_heartbeat_has_overtaken_it() {
     assert_eq!([sends_after(0, 1, false), sends_after(1, 3, false), sends_after(2, 2, true)], [1, 0, 1]);
 }
 
-#[test]
-fn the_workers_are_told_once_to_spread_their_probes_for_a_long_timeout() {
-    let spreads = [25, 50, 51, 150].map(|timeout| {
-        let settings = Settings { shards: 1, min_timeout: Duration::from_millis(timeout), ..SETTINGS };
-        let mut control = Control::new(&registration(0, 1), settings, Time::default());
-        (1..4).for_each(|beat| control.tick(Time::default() + SETTINGS.heartbeat * beat, true));
-        let told = std::iter::from_fn(|| control.poll_action()).filter_map(|action| match action {
-            Action::Worker(crate::Command::SpreadProbes(spread)) => Some(spread),
-            _ => None,
-        });
-        told.collect::<Vec<_>>()
-    });
-    assert_eq!(spreads, [vec![], vec![], vec![2], vec![3]]);
-}
-
 /// To every other node the shard looks well, since its owner is in contact.
 #[test]
 fn an_owner_that_is_recovering_names_the_silent_nodes_that_its_shard_lists() {

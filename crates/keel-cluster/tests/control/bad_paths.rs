@@ -67,3 +67,17 @@ fn a_large_network_that_is_congested_is_sent_no_pings_and_takes_no_detours() {
     assert!(cluster.nodes.iter().all(|node| node.bad_paths().len() == 20 && node.detours().is_empty()));
     assert_eq!((0..24).filter_map(last_suspects).sum::<usize>(), 0);
 }
+
+#[test]
+fn probes_are_spread_for_a_while_after_a_stall_that_outlasts_a_long_timeout() {
+    let spreads = |timeout, stall| {
+        let mut cluster = Cluster::with_timeout(4, 2, 8, None, timeout);
+        cluster.stalled.push(3);
+        cluster.run(stall);
+        cluster.stalled.clear();
+        cluster.run(11_000);
+        cluster.spreads.iter().filter(|(node, _)| *node == 0).map(|&(_, spread)| spread).collect::<Vec<_>>()
+    };
+    assert_eq!(spreads(150, 300), [3, 1]);
+    assert_eq!([spreads(150, 100), spreads(150, 2000), spreads(25, 300)], [[0; 0]; 3]);
+}

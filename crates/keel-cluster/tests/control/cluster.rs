@@ -64,6 +64,8 @@ pub struct Cluster {
     /// Each partition that a node has told its workers of, and each time that it has told them of trouble.
     pub partitions: Vec<(usize, Range<Time>)>,
     pub troubles: Vec<usize>,
+    /// How far each node has told its workers to spread their probes, in order.
+    pub spreads: Vec<(usize, usize)>,
     /// The shards that each node has last said are not among those whose packets come.
     pub unfed: BTreeMap<usize, Vec<ShardId>>,
     /// The nodes that have last told their workers that packets have no way in or out.
@@ -134,6 +136,7 @@ impl Cluster {
             cuts: Vec::new(),
             partitions: Vec::new(),
             troubles: Vec::new(),
+            spreads: Vec::new(),
             unfed: BTreeMap::new(),
             unrouted: BTreeSet::new(),
             failovers: BTreeSet::new(),
@@ -255,6 +258,7 @@ impl Cluster {
             Action::Worker(Command::Cuts(cuts)) => self.cuts.push((node, cuts)),
             Action::Worker(Command::Partition(span)) => self.partitions.push((node, span)),
             Action::Worker(Command::Unfed(shards)) => _ = self.unfed.insert(node, shards),
+            Action::Worker(Command::SpreadProbes(spread)) => self.spreads.push((node, spread)),
             Action::Worker(Command::Trouble) => self.troubles.push(node),
             Action::Worker(Command::Routed(true)) => _ = self.unrouted.remove(&node),
             Action::Worker(Command::Routed(false)) => _ = self.unrouted.insert(node),
