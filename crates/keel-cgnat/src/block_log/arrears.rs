@@ -45,6 +45,11 @@ impl Arrears {
         Self { files, state: Arc::default(), count: Arc::default() }
     }
 
+    /// That node's disk has lost nothing since then, as far as is known.
+    pub(super) fn watched_from_ms(&self, node: &str) -> Option<u64> {
+        self.files.chronicle.watched_from_ms(node)
+    }
+
     /// The events that wait.
     pub fn count(&self) -> usize {
         self.count.load(Ordering::Relaxed)

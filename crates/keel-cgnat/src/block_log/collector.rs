@@ -17,7 +17,7 @@ use super::stand_in::StandIn;
 use super::syslog::Syslog;
 use super::transport::{Tcp, Udp};
 use super::troubles::COLLECTOR;
-use super::{Entry, Host, LocalDisk, QUEUE, Troubles, gather, latest, runtime};
+use super::{Chronicle, Entry, Host, LocalDisk, QUEUE, Troubles, gather, latest, runtime};
 use crate::config::Config;
 use crate::process::calendar_ms;
 
@@ -42,7 +42,7 @@ pub(super) fn run(
     }
     deliver(
         collector,
-        || connect(collector, config, me.member.node.0.into()),
+        || connect(collector, config, me.member.node.0.into(), &disk.files.chronicle),
         queue,
         replay,
         host,
@@ -51,16 +51,21 @@ pub(super) fn run(
     );
 }
 
-pub(crate) fn connect(collector: &str, config: &Config, domain: u32) -> Result<Connection> {
+pub(crate) fn connect(
+    collector: &str,
+    config: &Config,
+    domain: u32,
+    chronicle: &Chronicle,
+) -> Result<Connection> {
     let session = |dialect| Box::new(Session::new(config.plan.clone(), domain, dialect));
     Ok(match config.log.protocol {
         CollectorProtocol::IpfixTcp => (Tcp::connect(collector, None)?, session(Dialect::IpfixStream)),
         CollectorProtocol::IpfixUdp => (Udp::connect(collector)?, session(Dialect::IpfixDatagrams)),
         CollectorProtocol::Netflow9Udp => (Udp::connect(collector)?, session(Dialect::Netflow9)),
         CollectorProtocol::SyslogTcp | CollectorProtocol::SyslogTls => {
-            (Tcp::connect(collector, config.log.tls.as_ref())?, Box::new(Syslog::of(config)?))
+            (Tcp::connect(collector, config.log.tls.as_ref())?, Box::new(Syslog::of(config, chronicle)?))
         }
-        CollectorProtocol::SyslogUdp => (Udp::connect(collector)?, Box::new(Syslog::of(config)?)),
+        CollectorProtocol::SyslogUdp => (Udp::connect(collector)?, Box::new(Syslog::of(config, chronicle)?)),
     })
 }
 

@@ -346,6 +346,9 @@ fn what_the_collector_is_owed_is_copied_again_just_when_its_other_copy_is_lost()
     std::fs::remove_dir_all(root.path().join("1")).unwrap();
     members[1].member.incarnation += 1;
     assert_eq!(look(&members, &[]), [2, 2, 0], "after a restart with an empty disk");
+    std::fs::remove_dir_all(root.path().join("1")).unwrap();
+    nodes[0].disk.files.chronicle.hear_of_loss(&members[1].name);
+    assert_eq!(look(&members, &[]), [2, 2, 0], "after its disk was swapped while it ran");
     assert_eq!(look(&[members[0].clone(), members[2].clone()], &[]), [2, 2, 2], "once it is forgotten");
 }
 

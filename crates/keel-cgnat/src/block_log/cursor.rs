@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keel_functions::EventKind;
 use serde::{Deserialize, Serialize};
 
 use super::Files;
+use super::chronicle::{Feed, Period, Periods};
 use super::directory::ACCOUNT_FILES;
+use super::files::replace;
 use super::flows::FlowStore;
 use super::inventory::{Hour, Listing};
 use super::time::HOUR_MS;
@@ -39,6 +42,7 @@ pub(super) struct Mark {
     pub file: File,
     pub offset: u64,
     pub events: usize,
+    pub period: Period,
 }
 
 impl Cursor {
@@ -72,12 +76,17 @@ pub(super) struct Source {
 }
 
 impl Source {
-    /// A collector with no cursor begins `first_hours` back. One whose cursor is damaged is sent all that there is.
+    pub fn feed(&self) -> Feed {
+        Feed { kind: self.kind, collector: self.name.clone() }
+    }
+
+    /// A collector with no cursor begins `first_hours` back, or [earlier](Self::first_owed_hour). One whose cursor is damaged is sent all
+    /// that there is.
     pub fn cursor(&self, first_hours: u64) -> Result<Cursor> {
         let (path, offsets) = (self.cursor_path(), BTreeMap::new());
         let cursor = match self.files.hung.guard(&path, |path, _| fs::read(path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                self.beginning_with(this_hour().saturating_sub(first_hours))?
+                self.beginning_with(this_hour().saturating_sub(first_hours).min(self.first_owed_hour()))?
             }
             bytes => match serde_json::from_slice(
                 &bytes.with_context(|| format!("cannot read {}", path.display()))?,
@@ -88,6 +97,20 @@ impl Source {
         };
         self.save(&cursor);
         Ok(cursor)
+    }
+
+    /// It may be the disk that is new, and not the collector. Then it is about to be filled, also with what the others have yet to deliver.
+    /// Only the open hours of that are sure to be sent, since the newest come first.
+    fn first_owed_hour(&self) -> u64 {
+        let (chronicle, feed) = (&self.files.chronicle, self.feed());
+        while chronicle.is_asking() {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        let Some(sent_ms) = chronicle.sent_by_others_ms(&feed) else { return u64::MAX };
+        let open_from_ms = (this_hour() + 1).saturating_sub(OPEN_HOURS) * HOUR_MS;
+        chronicle.note_gaps(&feed, &Periods::from_iter([[sent_ms, open_from_ms.saturating_sub(1)]]));
+        chronicle.begin_sending(&feed, sent_ms);
+        sent_ms / HOUR_MS
     }
 
     /// A segment of flows is filed under the hour in which it began, and may go on into the next.
@@ -111,17 +134,10 @@ impl Source {
         .unwrap_or(u64::MAX))
     }
 
-    /// It is synced before it replaces the last, which a power loss could otherwise leave empty.
     pub fn save(&self, cursor: &Cursor) {
         let bytes = serde_json::to_vec(cursor).expect("its keys are numbers");
-        let write = move |path: &Path, _| {
-            let draft = path.with_extension("new");
-            let mut file = fs::File::create(&draft)?;
-            file.write_all(&bytes).and_then(|()| file.sync_data()).and_then(|()| fs::rename(draft, path))?;
-            fs::File::open(path.with_file_name(""))?.sync_all()
-        };
         // A disk that fails has a warning of its own.
-        let _ = self.files.hung.guard(&self.cursor_path(), write);
+        let _ = self.files.hung.guard(&self.cursor_path(), move |path, _| replace(path, &bytes));
     }
 
     /// The bytes that are still to be sent of each file, oldest first. An earlier cluster may have had other shards.
@@ -168,7 +184,7 @@ mod tests {
     #[test]
     fn a_cursor_follows_a_calendar_that_is_set_back() {
         let mut cursor = Cursor { from_hour: 1002, offsets: BTreeMap::new() };
-        cursor.advance(Mark { hour: 1000, file: 7, offset: 50, events: 1 });
+        cursor.advance(Mark { hour: 1000, file: 7, offset: 50, events: 1, period: [0; 2] });
         assert_eq!(cursor.offset_in(1000, 7, 80), 50);
         assert!(cursor.from_hour < 1000, "an event may wait in an earlier hour");
     }

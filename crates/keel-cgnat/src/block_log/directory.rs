@@ -141,11 +141,36 @@ pub(super) fn packed(path: &Path) -> PathBuf {
 pub(super) fn open(path: &Path) -> io::Result<Box<dyn Read>> {
     let is_absent = |error: &io::Error| error.kind() == ErrorKind::NotFound;
     Ok(match (File::open(packed(path)).map(MultiGzDecoder::new), File::open(path)) {
-        (Ok(packed), Ok(plain)) => Box::new(packed.chain(plain)),
+        (Ok(packed), Ok(plain)) => Box::new(Both { packed: Some(packed), failure: None, plain }),
         (Ok(packed), Err(error)) if is_absent(&error) => Box::new(packed),
         (Err(error), plain) if is_absent(&error) => Box::new(plain?),
         (Err(error), _) | (_, Err(error)) => return Err(error),
     })
+}
+
+/// While `gzip` is at work its file ends early, and the other still has every line. So that failure is told last.
+struct Both {
+    packed: Option<MultiGzDecoder<File>>,
+    failure: Option<io::Error>,
+    plain: File,
+}
+
+impl Read for Both {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.packed.as_mut().filter(|_| !buffer.is_empty()).map(|it| it.read(buffer)) {
+            Some(Ok(len @ 1..)) => return Ok(len),
+            Some(Ok(0)) => self.packed = None,
+            Some(Err(error)) => {
+                (self.packed, self.failure, buffer[0]) = (None, Some(error), b'\n');
+                return Ok(1);
+            }
+            None => {}
+        }
+        match self.plain.read(buffer)? {
+            0 => self.failure.take().map_or(Ok(0), Err),
+            len => Ok(len),
+        }
+    }
 }
 
 pub(crate) fn folder_name(hour: u64) -> String {
@@ -173,4 +198,25 @@ fn is_finished((search, times): &(Search, RangeInclusive<u64>), excerpt: &Excerp
     hour >= (times.end() + LOOK_AHEAD_MS) / HOUR_MS
         || excerpt.reached_ms > times.end() + RENEWAL.as_millis() as u64
         || matches!(search, Search::Block(_)) && excerpt.events.iter().any(is_unnumbered_and_later)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+    use crate::block_log::fixtures::Scratch;
+
+    #[test]
+    fn a_file_that_is_being_packed_is_still_read_whole() {
+        let (folder, text) = (Scratch::new(), String::from_iter((0..9999).map(|it| format!("line {it}\n"))));
+        let (path, mut packer) =
+            (folder.path().join("lines"), flate2::write::GzEncoder::new(Vec::new(), <_>::default()));
+        let bytes = packer.write_all(text.as_bytes()).and_then(|()| packer.finish()).unwrap();
+        fs::create_dir(folder.path()).and_then(|()| fs::write(&path, &text)).unwrap();
+        fs::write(packed(&path), &bytes[..bytes.len() / 2]).unwrap();
+        let mut read = Vec::new();
+        assert!(open(&path).unwrap().read_to_end(&mut read).is_err());
+        assert!(read.ends_with(format!("\n{text}").as_bytes()));
+    }
 }

@@ -15,9 +15,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
+use keel_functions::EventKind;
 use keel_state::Time;
 
+use super::Files;
+use super::chronicle::Chronicle;
+use super::directory::ACCOUNT_FILES;
 use super::hung::{Hung, Progress};
+use super::inventory::Hour;
 use super::time::{HOUR_MS, LOOK_BACK_MS};
 
 pub(super) const UPTIME: &str = "uptime";
@@ -28,16 +33,18 @@ const IDLE_BEFORE: &str = "idle-before";
 pub(super) struct Expiry {
     root: PathBuf,
     hung: Hung,
+    chronicle: Chronicle,
     began: Time,
     /// Of the runs before.
     earlier: Duration,
 }
 
 impl Expiry {
-    pub fn new(root: &Path, hung: Hung, now: Time) -> Self {
+    pub fn new(files: &Files, now: Time) -> Self {
+        let (root, hung) = (files.root(), files.hung.clone());
         let earlier =
             hung.guard(&root.join(UPTIME), |path, _| Ok(read(path))).ok().flatten().unwrap_or_default();
-        Self { root: root.to_owned(), hung, began: now, earlier }
+        Self { root: root.to_owned(), hung, chronicle: files.chronicle.clone(), began: now, earlier }
     }
 
     /// Keeps what a search of the last `days` could need. A folder that fails or hangs does not keep the others.
@@ -46,12 +53,16 @@ impl Expiry {
         let keep_ms = u64::from(days) * 24 * HOUR_MS + LOOK_BACK_MS;
         let expire = |folder: PathBuf| {
             let Some(hour_ms) = hour_ms(&folder) else { return Ok(()) };
+            let chronicle = self.chronicle.clone();
             self.hung.guard(&folder.join(IDLE_SINCE), move |mark, progress| {
                 match read(mark).and_then(|since| uptime.checked_sub(since)) {
                     None => write(mark, uptime),
                     Some(idle) if idle + idle_before(&folder) < Duration::from_millis(keep_ms) => Ok(()),
                     Some(_) if hour_ms + HOUR_MS + keep_ms > calendar_ms => Ok(()),
-                    Some(_) => delete(&folder, &progress),
+                    Some(_) => {
+                        note_deletion(&chronicle, &folder, hour_ms);
+                        delete(&folder, &progress)
+                    }
                 }
             })
         };
@@ -96,6 +107,18 @@ fn begin_again(folder: &Path) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.and_then(|()| File::open(folder)?.sync_all()),
     })
+}
+
+/// One that cannot be listed may have any kind of event.
+fn note_deletion(chronicle: &Chronicle, folder: &Path, hour_ms: u64) {
+    let listed = Hour::read(folder).ok();
+    for (kind, are_accounts) in [(EventKind::Blocks, false), (EventKind::Accounts, true)] {
+        let has_any =
+            |hour: &Hour| hour.lengths.keys().any(|it| ACCOUNT_FILES.contains(&it.0) == are_accounts);
+        if listed.as_ref().is_none_or(has_any) {
+            chronicle.note_deletion(kind, [hour_ms, hour_ms + HOUR_MS - 1]);
+        }
+    }
 }
 
 /// File by file, so that a large hour on a slow disk is not taken to hang. Of a symbolic link, only the link goes.

@@ -19,6 +19,7 @@ use keel_node::admin::Credentials;
 use keel_state::{ShardId, Time};
 use twox_hash::XxHash3_64;
 
+use super::chronicle::Chronicle;
 use super::directory::{Directory, STEPS};
 use super::expiry::{self, Expiry};
 use super::hung::Progress;
@@ -36,6 +37,7 @@ pub struct Files {
     directory: Directory,
     pub(super) plan: Arc<Plan>,
     pub(super) cluster: Arc<str>,
+    pub(crate) chronicle: Chronicle,
 }
 
 impl Deref for Files {
@@ -55,13 +57,15 @@ impl Files {
 
     /// Those in one node's folder, or in a copy of it.
     pub fn at(root: PathBuf, plan: Arc<Plan>) -> Self {
-        Self { directory: Directory::new(root), plan, cluster: Arc::default() }
+        let chronicle = Chronicle::new(&node_of(&root), "", plan.first_block());
+        Self { directory: Directory::new(root), plan, cluster: Arc::default(), chronicle }
     }
 
     /// The same, with checkpoints that name their cluster. Clusters differ in name or key, so that is `NAME/DIGEST`.
     pub(super) fn in_cluster(self, Credentials { cluster, keys, .. }: &Credentials) -> Self {
         let digest = XxHash3_64::oneshot(keys.fingerprints()[0].as_bytes()) as u32;
-        Self { cluster: format!("{cluster}/{digest:08x}").into(), ..self }
+        let chronicle = Chronicle::new(&node_of(&self.root), cluster, self.plan.first_block());
+        Self { cluster: format!("{cluster}/{digest:08x}").into(), chronicle, ..self }
     }
 
     /// The same, with the addresses that the pool has gained since.
@@ -142,15 +146,32 @@ impl Files {
 
     /// For a run of the node that begins `now`.
     pub(super) fn expiry(&self, now: Time) -> Expiry {
-        Expiry::new(&self.root, self.hung.clone(), now)
+        Expiry::new(self, now)
     }
 }
 
+/// A folder is named after its node.
+fn node_of(root: &Path) -> String {
+    root.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+/// It is synced before it replaces the last, which a power loss could otherwise leave empty.
+pub(super) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes).and_then(|()| file.sync_data()).and_then(|()| fs::rename(draft, path))?;
+    File::open(path.with_file_name(""))?.sync_all()
+}
+
 /// The hour and the shard that an entry is filed under.
-pub(super) fn file_of(&(shard, entry): &Entry) -> (u64, ShardId) {
+pub(super) fn file_of(entry: &Entry) -> (u64, ShardId) {
+    (time_of(entry) / HOUR_MS, entry.0)
+}
+
+pub(super) fn time_of(&(_, entry): &Entry) -> u64 {
     let (LogEntry::Event(BlockEvent { time_ms, .. }, _) | LogEntry::Checkpoint(Checkpoint { time_ms, .. })) =
         entry;
-    (time_ms / HOUR_MS, shard)
+    time_ms
 }
 
 /// The first hour that a search of the last `days` could need, by this node's calendar.

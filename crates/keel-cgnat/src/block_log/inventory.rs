@@ -181,7 +181,7 @@ impl Page {
         Ok(Self { bytes, next: (!is_last).then(|| from + whole.map_or(PAGE, |len| len as u64)) })
     }
 
-    pub fn lines(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn lines(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
         self.bytes.split_inclusive(|&byte| byte == b'\n')
     }
 }

@@ -4,11 +4,14 @@
 //! its shard remembers that it is on its way, and a blackout takes that memory.
 
 use std::collections::BTreeSet;
+use std::fs;
 
 use anyhow::Result;
 use keel_functions::{BlockEvent, Happening, LogEntry};
 
-use super::inventory::{FileId, Listing, PAGE, Page};
+use super::chronicle::Clusters;
+use super::directory::{STEPS, hour_of_folder};
+use super::inventory::{FileId, Hour, Listing, PAGE, Page};
 use super::sink::events_of;
 use super::time::HOUR_MS;
 use super::{Files, line};
@@ -17,6 +20,23 @@ use super::{Files, line};
 const SPAN_MS: u64 = 120_000;
 /// Pages overlap by more than any event's line.
 const OVERLAP: u64 = 1024;
+
+/// The cluster that the last checkpoint names, from the start of that log on.
+pub(super) fn cluster(files: &Files) -> Result<Option<Clusters>> {
+    let hours = files.hung.guard(files.root(), |root, _| {
+        let hours = fs::read_dir(root)?.flatten().filter_map(|it| hour_of_folder(it.file_name().to_str()?));
+        Ok(BTreeSet::from_iter(hours))
+    })?;
+    let mut found = Vec::new();
+    for &hour in hours.range(..STEPS).rev().take(2) {
+        for (shard, len) in files.hung.guard(&files.folder(hour), |folder, _| Hour::read(folder))?.lengths {
+            let page = Page::read(files, FileId { hour, shard }, len.saturating_sub(PAGE), len)?;
+            found.extend(page.lines().rev().find_map(|it| line::cluster(shard, it.trim_ascii_end())));
+        }
+    }
+    let last = found.into_iter().max_by_key(|(_, checkpoint)| checkpoint.time_ms);
+    Ok(last.map(|(cluster, checkpoint)| Clusters::new(cluster, checkpoint.last.log_ms)))
+}
 
 /// Those of the last two minutes before `now_ms` in which anything was logged, oldest first. Each file is read from its end.
 pub(super) fn events(files: &Files, now_ms: u64) -> Result<Vec<BlockEvent>> {
@@ -34,7 +54,13 @@ pub(super) fn events(files: &Files, now_ms: u64) -> Result<Vec<BlockEvent>> {
                     newest_in_page_ms = newest_in_page_ms.max(time_ms.unwrap_or(0));
                     let Some((event, last_port, Some(serial))) = event else { continue };
                     let block = [event.block.port(), last_port];
-                    if event.happening != Happening::Held && event.ports(&files.plan) == Some(block) {
+                    // It may be an earlier cluster's.
+                    let event = if event.ports(&files.plan) == Some(block) {
+                        event
+                    } else {
+                        event.ending_at(last_port)
+                    };
+                    if event.happening != Happening::Held {
                         entries.insert((event.time_ms, (shard, LogEntry::Event(event, serial))));
                     }
                 }

@@ -14,6 +14,7 @@ use keel_state::{ShardId, Since};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::chronicle::Cluster;
 use super::needles::Needles;
 use super::{Block, Excerpt, Search, Subject, timestamp};
 
@@ -380,6 +381,16 @@ impl CheckpointLine {
 pub(super) fn checkpoint(shard: ShardId, line: &[u8]) -> Option<Checkpoint> {
     line.split_last_chunk().filter(|(before, end)| **end == trailer(shard, before))?;
     serde_json::from_slice::<CheckpointLine>(line).ok().map(|it| it.checkpoint())
+}
+
+/// The same, with the cluster that it names. Those of earlier versions name none.
+pub(super) fn cluster(shard: ShardId, line: &[u8]) -> Option<(Cluster, Checkpoint)> {
+    let line: CheckpointLine = serde_json::from_slice(line).ok().filter(|_| is_sound(shard, line))?;
+    let (name, _) = line.cluster.rsplit_once('/')?;
+    Some((
+        Cluster { name: name.to_owned(), first_block: line.block_around(line.first_port)? },
+        line.checkpoint(),
+    ))
 }
 
 /// The event in a line that is without its line feed, and its block's last port.

@@ -8,6 +8,7 @@ use tokio::task::spawn_blocking;
 
 use super::arrears::Arrears;
 use super::doubt::Doubt;
+use super::files::time_of;
 use super::inventory::{Listing, Query, Reply};
 use super::known_logs::{KnownLogs, Mark};
 use super::last_seen::LastSeen;
@@ -49,6 +50,8 @@ impl LocalDisk {
     pub async fn append(&self, plan: Arc<Plan>, entries: Vec<Entry>) -> Result<()> {
         // To write nothing says nothing of the disk.
         let Some(&last) = entries.last() else { return Ok(()) };
+        // Only this cluster's shards report entries.
+        self.files.chronicle.note_running(entries.iter().map(time_of).min().unwrap_or(u64::MAX));
         let (files, marks) =
             (self.files.with_plan(plan), Vec::from_iter(entries.iter().filter_map(Mark::of)));
         let outcome = spawn_blocking(move || files.append(&entries)).await?;

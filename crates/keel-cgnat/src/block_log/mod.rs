@@ -9,6 +9,7 @@ mod archive;
 mod arrears;
 mod block;
 mod calendar;
+mod chronicle;
 mod collector;
 mod contacts;
 mod courier;
@@ -45,6 +46,7 @@ mod locate;
 mod needles;
 mod pace;
 mod peer_calendars;
+mod recent;
 mod replay;
 mod report;
 mod requests;
@@ -74,7 +76,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keel_cluster::Registration;
-use keel_functions::{CollectorProtocol, EventKind, FlowEvent, LogEntry, Sinks};
+use keel_functions::{CollectorProtocol, EventKind, FlowEvent, FurtherCollector, LogEntry, Sinks};
 use keel_state::ShardId;
 
 pub(crate) use self::accounts::{
@@ -83,6 +85,8 @@ pub(crate) use self::accounts::{
 pub use self::answer::{Answer, Holding};
 pub use self::archive::Archive;
 pub use self::block::{Block, Search, Subject};
+use self::chronicle::keeper;
+pub(crate) use self::chronicle::{Chronicle, Exchange, Feed, consult, in_seconds};
 pub(crate) use self::collector::connect as connect_to_collector;
 pub(crate) use self::contacts::Contacts;
 pub(crate) use self::courier::Courier;
@@ -182,6 +186,14 @@ impl Queues {
         let for_collector = senders.into_iter().find(|(sink, _)| *sink == Sinks::COLLECTOR);
         // There is no collector without a directory.
         let Some((disk, store)) = disk.zip(flow_store) else { return Ok(()) };
+        keeper::begin(&disk.files);
+        for (kind, further) in feeds(config) {
+            let address = further.map(|it| &it.address).or(config.log.collector.as_ref());
+            let feed = Feed { kind, collector: further.map(|it| it.name.clone()) };
+            disk.files.chronicle.add_feed(feed, address.expect("a feed has a collector"));
+        }
+        let (files, its_host, credentials) = (disk.files.clone(), host.clone(), config.credentials());
+        spawn("log-chronicle", move || keeper::run(&files, &its_host, &credentials))?;
         let stand_in = StandIn::new(courier.clone(), for_collector.map(|(_, it)| it), disk, troubles.clone());
         let parts = (courier.clone(), host.clone(), disk.clone(), stand_in.clone());
         spawn("log-errands", move || {
@@ -223,6 +235,15 @@ impl Queues {
     }
 }
 
+/// Each kind of event that goes to each collector, which is `None` for `log.collector`.
+fn feeds(config: &Config) -> impl Iterator<Item = (EventKind, Option<&FurtherCollector>)> {
+    let kinds = [EventKind::Blocks, EventKind::Flows, EventKind::Accounts];
+    let of_first = config.log.collector.iter().flat_map(move |_| kinds.map(|kind| (kind, None)));
+    let of_others =
+        config.log.more_collectors.iter().flat_map(|it| it.events.iter().map(move |&kind| (kind, Some(it))));
+    of_first.chain(of_others)
+}
+
 fn start_tails(
     config: &Config,
     me: &Registration,
@@ -230,10 +251,8 @@ fn start_tails(
     flows: &FlowStore,
     troubles: &Troubles,
 ) -> Result<()> {
-    let of_first = config.log.collector.iter().map(|_| (EventKind::Accounts, None));
-    let of_others =
-        config.log.more_collectors.iter().flat_map(|it| it.events.iter().map(move |&kind| (kind, Some(it))));
-    for (kind, other) in of_first.chain(of_others) {
+    for (kind, other) in feeds(config).filter(|&(kind, other)| other.is_some() || kind == EventKind::Accounts)
+    {
         let config = other.map_or_else(|| config.clone(), |it| config.with_collector(it));
         let first_domain = match kind {
             EventKind::Blocks => 0,
@@ -254,7 +273,10 @@ fn start_tails(
             troubles: troubles.clone(),
         };
         let domain = first_domain + u32::from(me.member.node.0);
-        spawn("log-tail", move || tail.run(|| collector::connect(&tail.collector, &config, domain)))?;
+        let chronicle = files.chronicle.clone();
+        spawn("log-tail", move || {
+            tail.run(|| collector::connect(&tail.collector, &config, domain, &chronicle))
+        })?;
     }
     Ok(())
 }

@@ -9,10 +9,12 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keel_functions::BlockEvent;
+use keel_functions::{BlockEvent, EventKind};
 
 use super::Troubles;
 use super::arrears::Arrears;
+use super::chronicle::{Feed, Periods};
+use super::recent::Recent;
 use super::spool::Spool;
 
 /// Linux lets a socket's buffer grow to 6 MB, which is this many events.
@@ -42,10 +44,10 @@ impl<E: Copy> Unstored<E> {
         self.sent.push_back(event);
     }
 
-    /// Of a connection.
-    pub fn handle_end(&mut self) {
+    /// Of a connection. Returns those that were still owed, and for which there is no longer room.
+    pub fn handle_end(&mut self) -> Vec<E> {
         self.owed.append(&mut self.sent);
-        self.owed.drain(..self.owed.len().saturating_sub(KEPT));
+        self.owed.drain(..self.owed.len().saturating_sub(KEPT)).collect()
     }
 
     /// The newest that are owed, since those are the likeliest to be lost. They must now be sent.
@@ -60,6 +62,7 @@ impl<E: Copy> Unstored<E> {
 #[derive(Default)]
 pub(super) struct Replay {
     events: Unstored<BlockEvent>,
+    recent: Recent,
     spool: Option<(Spool, Troubles)>,
     has_read_spool: bool,
     /// What the spool lacks. `None` if it must be written anew.
@@ -119,11 +122,16 @@ impl Replay {
 
     pub fn handle_delivery(&mut self, event: BlockEvent) {
         self.events.handle_delivery(event);
+        self.recent.note(Instant::now(), 1, [event.time_ms; 2]);
         self.unsaved.iter_mut().for_each(|unsaved| unsaved.push(event));
     }
 
     pub fn handle_end(&mut self) {
-        self.events.handle_end();
+        let dropped = self.events.handle_end().into_iter().map(|event| [event.time_ms; 2]);
+        let gaps = Periods::from_iter(dropped).or(&self.recent.take_before(Instant::now(), KEPT));
+        if let Some((spool, _)) = &self.spool {
+            spool.chronicle.note_gaps(&Feed::first(EventKind::Blocks), &gaps);
+        }
         self.paying = None;
     }
 
@@ -139,7 +147,9 @@ impl Replay {
                 );
             }
         }
-        self.events.take(most)
+        let (events, now) = (self.events.take(most), Instant::now());
+        events.iter().for_each(|event| self.recent.note(now, 1, [event.time_ms; 2]));
+        events
     }
 
     /// The last file can go, since its events are now sent again like any others.
@@ -287,6 +297,22 @@ mod tests {
         assert_eq!((pay(&mut replay), arrears.count()), (all.into(), 0));
         let (mut replay, arrears) = run();
         assert_eq!((arrears.count(), pay(&mut replay)), (0, all.into()));
+    }
+
+    #[test]
+    fn blocks_that_are_too_many_to_be_sent_again_are_named() {
+        for (count, is_named) in [(KEPT - 1, false), (KEPT, true)] {
+            let (folder, [first, later]) = (Scratch::new(), events());
+            let mut replay = start(folder.path(), None).0;
+            let chronicle = replay.spool.as_ref().unwrap().0.chronicle.clone();
+            chronicle.add_feed(Feed::first(EventKind::Blocks), "");
+            deliver(&mut replay, [first].into_iter().chain(vec![later; count]));
+            replay.handle_end();
+            assert_eq!(
+                chronicle.warnings().concat().contains("may lack blocks from 2023-11-14T22:13:20Z"),
+                is_named
+            );
+        }
     }
 
     #[test]

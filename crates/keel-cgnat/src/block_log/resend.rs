@@ -115,16 +115,26 @@ impl<'a> Resending<'a> {
         nodes: &[&Registration],
         read: fn(ShardId, &[u8]) -> Option<T>,
     ) -> BTreeSet<T> {
-        let mut found = BTreeSet::new();
+        let (mut found, mut damaged) = (BTreeSet::new(), BTreeSet::new());
         for node in nodes {
             let mut from = Some(0);
             while let Some(byte) = from {
                 let page = ask(node, self.credentials, &ReadLines(file, byte)).await;
                 let page = page.and_then(|it| it.map_err(|why| anyhow!(why))).context(node.name.clone());
                 let Some((lines, next)) = self.take(node, page) else { break };
-                found.extend(lines.split(|&byte| byte == b'\n').filter_map(|it| read(file.shard, it)));
+                for line in lines.split(|&byte| byte == b'\n').filter(|it| !it.is_empty()) {
+                    found.extend(read(file.shard, line));
+                    damaged.extend((!line::is_sound(file.shard, line)).then_some(&node.name));
+                }
                 from = next;
             }
+        }
+        let unseen = damaged.iter().copied().chain(self.unread.keys());
+        if let Some(node) = damaged.first().filter(|_| BTreeSet::from_iter(unseen).len() > 1) {
+            let hour = folder_name(file.hour);
+            self.omissions.insert(format!(
+                "{node} has damaged lines in the hour {hour}, and their second copies may not have been read"
+            ));
         }
         found
     }

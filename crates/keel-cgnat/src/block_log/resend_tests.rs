@@ -27,18 +27,31 @@ impl Responder for Server {
     }
 }
 
-/// How many events of blocks and of accounts are sent, and how many nodes count as unread.
+/// How many events of blocks and of accounts are sent, and how many nodes count as unread, or files as left out.
 async fn resend(folder: &Scratch, times: RangeInclusive<u64>) -> [usize; 3] {
+    resend_from(&["n0"], folder, times).await
+}
+
+/// Nodes of these `names` all have that folder.
+async fn resend_from(names: &[&str], folder: &Scratch, times: RangeInclusive<u64>) -> [usize; 3] {
     let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let me =
         registration(0, '.', SocketAddrV4::new(Ipv4Addr::LOCALHOST, listener.local_addr().unwrap().port()));
     let identity = Identity { cluster: credentials().cluster, node: me.member.node, address: me.address };
     let disk = LocalDisk::new(Files::at(folder.path().to_owned(), plan()), None, Troubles::default());
     tokio::spawn(serve(listener, credentials().keys, identity, Server(disk)));
-    let (collector, nodes, credentials) = (TcpListener::bind("127.0.0.1:0").unwrap(), [me], credentials());
+    let (collector, nodes, credentials) = (
+        TcpListener::bind("127.0.0.1:0").unwrap(),
+        Vec::from_iter(names.iter().map(|&it| Registration { name: it.to_owned(), ..me.clone() })),
+        credentials(),
+    );
     let connection = ipfix_to(&collector.local_addr().unwrap().to_string()).unwrap();
     let mut resending = Resending::new(&nodes, &credentials, times, connection, None).unwrap();
-    [resending.blocks().await.unwrap(), resending.accounts().await.unwrap(), resending.unread.len()]
+    [
+        resending.blocks().await.unwrap(),
+        resending.accounts().await.unwrap(),
+        resending.unread.len() + resending.omissions.len(),
+    ]
 }
 
 #[tokio::test]
@@ -48,6 +61,17 @@ async fn a_node_that_cannot_read_an_hour_of_the_period_counts_as_unread() {
     std::os::unix::fs::symlink("nowhere", folder.path().join("1970-01-01T01")).unwrap();
     assert_eq!(resend(&folder, 0..=HOUR_MS).await, [0, 0, 1]);
     assert_eq!(resend(&folder, 2 * HOUR_MS..=3 * HOUR_MS).await, [0, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_line_that_is_damaged_on_two_disks_is_told_of() {
+    let (folder, (shard, entry)) = (Scratch::new(), event(1));
+    let (files, time_ms) = (Files::at(folder.path().to_owned(), plan()), entry.event().unwrap().time_ms);
+    files.append(&[event(1), event(2)]).unwrap();
+    let path = files.path(time_ms / HOUR_MS, shard);
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replacen("100.64", "100.65", 1)).unwrap();
+    assert_eq!(resend_from(&["n0"], &folder, 0..=2 * time_ms).await, [1, 0, 0]);
+    assert_eq!(resend_from(&["n0", "n1"], &folder, 0..=2 * time_ms).await, [1, 0, 1]);
 }
 
 #[tokio::test]

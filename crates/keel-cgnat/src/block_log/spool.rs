@@ -11,12 +11,13 @@ use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keel_functions::BlockEvent;
+use keel_functions::{BlockEvent, LogEntry};
 use keel_state::{Member, NodeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_64;
 
+use super::chronicle::{Chronicle, Cluster};
 use super::files::{make_folder, oldest_hour, sync_folders};
 use super::hung::{Hung, Progress};
 use super::time::HOUR_MS;
@@ -32,6 +33,11 @@ pub(super) trait Record: Serialize + DeserializeOwned + 'static {
     const LEN: usize;
 
     fn time_ms(&self) -> u64;
+
+    /// One that an earlier cluster has written, as any cluster can read it.
+    fn written_by(self, _: &Cluster) -> Option<Self> {
+        None
+    }
 }
 
 impl Record for BlockEvent {
@@ -40,6 +46,10 @@ impl Record for BlockEvent {
 
     fn time_ms(&self) -> u64 {
         self.time_ms
+    }
+
+    fn written_by(self, cluster: &Cluster) -> Option<Self> {
+        Some(self.ending_at(cluster.last_port(self.block.port())))
     }
 }
 
@@ -50,13 +60,17 @@ impl Record for Entry {
     fn time_ms(&self) -> u64 {
         self.1.event().map_or(0, |event| event.time_ms)
     }
+
+    fn written_by(self, cluster: &Cluster) -> Option<Self> {
+        let (shard, LogEntry::Event(event, serial)) = self else { return None };
+        Some((shard, LogEntry::Event(event.written_by(cluster)?, serial)))
+    }
 }
 
 pub(super) struct Spool<R = BlockEvent> {
     path: PathBuf,
     hung: Hung,
-    /// Of the checksums. An event names only its block's first port, so it is of no use with blocks of another size.
-    seed: u64,
+    pub chronicle: Chronicle,
     keep_days: Option<u32>,
     /// The events in the file, and the earliest hour of any.
     len: usize,
@@ -73,9 +87,8 @@ impl Spool {
 
 impl<R: Record> Spool<R> {
     pub fn named(name: &str, files: &Files, keep_days: Option<u32>) -> Self {
-        let [first, last] = files.plan.first_block().unwrap_or_default().map(u64::from);
-        let (path, hung, seed) = (files.root().join(name), files.hung.clone(), first << 16 | last);
-        Self { path, hung, seed, keep_days, len: 0, oldest_hour: u64::MAX, records: PhantomData }
+        let (path, hung, chronicle) = (files.root().join(name), files.hung.clone(), files.chronicle.clone());
+        Self { path, hung, chronicle, keep_days, len: 0, oldest_hour: u64::MAX, records: PhantomData }
     }
 
     pub fn len(&self) -> usize {
@@ -108,7 +121,7 @@ impl<R: Record> Spool<R> {
         let events = self.decode(&bytes);
         ensure!(
             bytes.len() < R::LEN || !events.is_empty(),
-            "{path} is damaged, or has an earlier cluster's blocks of another size; run `keel resend` for the time in which the \
+            "{path} is damaged, or has blocks of an unknown size; run `keel resend` for the time in which the \
              collector was away, and then delete it"
         );
         Ok(events)
@@ -128,8 +141,17 @@ impl<R: Record> Spool<R> {
 
     fn decode(&self, bytes: &[u8]) -> VecDeque<R> {
         let records = bytes.chunks_exact(R::LEN).map(|record| record.split_at(R::LEN - SUM_LEN));
-        let sound = records.filter(|(event, sum)| self.sum(event) == **sum);
-        sound.filter_map(|(event, _)| postcard::from_bytes(event).ok()).collect()
+        let clusters = self.chronicle.clusters();
+        let decode = |(event, its_sum): (&[u8], &[u8])| {
+            let (record, is_of) =
+                (postcard::from_bytes::<R>(event).ok()?, |it: &Cluster| sum(it, event) == its_sum);
+            if is_of(clusters.present()) {
+                Some(record)
+            } else {
+                record.written_by(clusters.earlier().find(|it| is_of(it))?)
+            }
+        };
+        records.filter_map(decode).collect()
     }
 
     /// Returns once they are on the disk. After a failure the file must be [replaced](Self::replace).
@@ -166,23 +188,28 @@ impl<R: Record> Spool<R> {
     }
 
     fn encode<'a>(&mut self, events: impl Iterator<Item = &'a R>) -> Vec<u8> {
-        let (keeps_from, mut bytes) = (self.keeps_from(), Vec::new());
+        let (keeps_from, clusters, mut bytes) = (self.keeps_from(), self.chronicle.clusters(), Vec::new());
         for event in events.filter(|event| event.time_ms() / HOUR_MS >= keeps_from) {
             let mut record = vec![0; R::LEN - SUM_LEN];
-            postcard::to_slice(event, &mut record).expect("the longest event fits");
-            bytes.extend(record.iter().chain(&self.sum(&record)));
+            // All fit, but for an earlier cluster's block of IPv6 that is dated after the year 2109.
+            if postcard::to_slice(event, &mut record).is_err() {
+                continue;
+            }
+            bytes.extend(record.iter().chain(&sum(clusters.present(), &record)));
             (self.len, self.oldest_hour) = (self.len + 1, self.oldest_hour.min(event.time_ms() / HOUR_MS));
         }
         bytes
     }
 
-    fn sum(&self, event: &[u8]) -> [u8; SUM_LEN] {
-        (XxHash3_64::oneshot_with_seed(self.seed, event) as u32).to_be_bytes()
-    }
-
     fn keeps_from(&self) -> u64 {
         self.keep_days.map_or(0, oldest_hour)
     }
+}
+
+/// An event names only its block's first port, so its checksum tells how large the blocks were.
+fn sum(cluster: &Cluster, event: &[u8]) -> [u8; SUM_LEN] {
+    let [first, last] = cluster.first_block.map(u64::from);
+    (XxHash3_64::oneshot_with_seed(first << 16 | last, event) as u32).to_be_bytes()
 }
 
 /// A run, as a file's name ends with it.
@@ -223,7 +250,7 @@ fn write(mut file: File, bytes: &[u8], progress: &Progress) -> io::Result<()> {
 mod tests {
     use std::net::{Ipv4Addr, SocketAddrV4};
 
-    use keel_functions::{Happening, LogEntry, Serial};
+    use keel_functions::{Happening, Serial};
     use keel_state::ShardId;
 
     use super::*;
@@ -255,6 +282,14 @@ mod tests {
             let entry = (ShardId(!0), LogEntry::Event(event, Serial { log_ms: u64::MAX, number: u64::MAX }));
             assert_eq!((read_back(&event), read_back(&entry)), (event, entry));
         }
+    }
+
+    #[test]
+    fn so_does_that_of_an_earlier_cluster() {
+        let (time_ms, event) = ((1 << 42) - 1, longest("2001:db8:ffff:ffff::/64"));
+        let event = BlockEvent { time_ms, since_ms: time_ms, ..event }.ending_at(u16::MAX);
+        let entry = (ShardId(!0), LogEntry::Event(event, Serial { log_ms: u64::MAX, number: u64::MAX }));
+        assert_eq!((read_back(&event), read_back(&entry)), (event, entry));
     }
 
     /// Spools outlive an upgrade.

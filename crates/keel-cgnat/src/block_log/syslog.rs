@@ -12,9 +12,10 @@ use keel_functions::{BlockEvent, OpenedFlow, Plan, Protocol, SubscriberName};
 use keel_state::Side;
 use serde::Serialize;
 
+use super::chronicle::Cluster;
 use super::format::Format;
 use super::line::EventLine;
-use super::{Report, timestamp};
+use super::{Chronicle, Report, timestamp};
 use crate::config::Config;
 use crate::template::{Template, Templates};
 
@@ -24,7 +25,8 @@ const DEBUG: u8 = 16 * 8 + 7;
 
 pub(super) struct Syslog {
     pub plan: Arc<Plan>,
-    pub cluster: String,
+    /// It knows which cluster an event is from.
+    pub chronicle: Chronicle,
     /// The configuration allows no character in it that a HOSTNAME may not have.
     pub node: String,
     pub templates: Templates,
@@ -75,10 +77,10 @@ impl FlowLine {
 }
 
 impl Syslog {
-    pub fn of(config: &Config) -> Result<Self> {
+    pub fn of(config: &Config, chronicle: &Chronicle) -> Result<Self> {
         Ok(Self {
             plan: config.plan.clone(),
-            cluster: config.cluster.name.clone(),
+            chronicle: chronicle.clone(),
             node: config.node.name.clone(),
             templates: config.log.templates.as_ref().map(Templates::new).transpose()?.unwrap_or_default(),
             is_udp: config.log.protocol.is_udp(),
@@ -87,13 +89,14 @@ impl Syslog {
 
     fn frame(
         &self,
+        cluster: &Cluster,
         priority: u8,
         time: Timestamp,
         id: &str,
         template: Option<&Template>,
         event: Option<impl Serialize>,
     ) -> Vec<u8> {
-        let body = Body { cluster: &self.cluster, event };
+        let body = Body { cluster: &cluster.name, event };
         let body = match template {
             Some(template) => serde_json::to_value(body).map(|it| template.fill(&it)),
             None => serde_json::to_string(&body),
@@ -114,13 +117,22 @@ impl Syslog {
 
 impl Format for Syslog {
     fn probe(&mut self, now_ms: u64) -> Vec<u8> {
-        self.frame(DEBUG, timestamp(now_ms), "MARK", None, None::<EventLine>)
+        self.frame(
+            self.chronicle.clusters().present(),
+            DEBUG,
+            timestamp(now_ms),
+            "MARK",
+            None,
+            None::<EventLine>,
+        )
     }
 
     fn events(&mut self, _: u64, events: &[BlockEvent]) -> Vec<Vec<u8>> {
+        let clusters = self.chronicle.clusters();
         let frame = |event: BlockEvent| {
             let line = EventLine::new(&self.plan, &event, None)?;
             Some(self.frame(
+                clusters.at(event.time_ms),
                 INFO,
                 timestamp(event.time_ms),
                 "BLOCK",
@@ -132,14 +144,32 @@ impl Format for Syslog {
     }
 
     fn flows(&mut self, _: u64, flows: &[OpenedFlow]) -> Vec<Vec<u8>> {
-        let frame =
-            |line: FlowLine| self.frame(INFO, line.time, "FLOW", self.templates.flow.as_ref(), Some(line));
-        self.writes(flows.iter().map(FlowLine::new).map(frame))
+        let (clusters, template) = (self.chronicle.clusters(), self.templates.flow.as_ref());
+        let frame = |it: &OpenedFlow| {
+            self.frame(
+                clusters.at(it.time_ms),
+                INFO,
+                timestamp(it.time_ms),
+                "FLOW",
+                template,
+                Some(FlowLine::new(it)),
+            )
+        };
+        self.writes(flows.iter().map(frame))
     }
 
     fn accounts(&mut self, _: u64, reports: &[Report]) -> Vec<Vec<u8>> {
-        let frame =
-            |it: &Report| self.frame(INFO, it.time, "ACCOUNT", self.templates.account.as_ref(), Some(it));
+        let (clusters, template) = (self.chronicle.clusters(), self.templates.account.as_ref());
+        let frame = |it: &Report| {
+            self.frame(
+                clusters.at(it.time.as_millisecond() as u64),
+                INFO,
+                it.time,
+                "ACCOUNT",
+                template,
+                Some(it),
+            )
+        };
         self.writes(reports.iter().map(frame))
     }
 }
@@ -153,7 +183,7 @@ mod tests {
     fn a_message_has_its_length_the_time_of_its_event_and_names_as_text() {
         let mut syslog = Syslog {
             plan: plan(),
-            cluster: "007".into(),
+            chronicle: Chronicle::new("", "007", None),
             node: "1e3".into(),
             templates: Templates::default(),
             is_udp: false,
@@ -175,7 +205,7 @@ mod tests {
     fn the_message_of_a_flow_has_its_three_ends() {
         let mut syslog = Syslog {
             plan: plan(),
-            cluster: "keel".into(),
+            chronicle: Chronicle::new("", "keel", None),
             node: "n0".into(),
             templates: Templates::default(),
             is_udp: false,

@@ -4,7 +4,7 @@
 //! collector has its own cursors and connections, so none waits for another. This is how `log.collector` gets accounts, and
 //! `log.more_collectors` everything.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -13,20 +13,24 @@ use anyhow::{Context, Result, anyhow};
 use keel_functions::EventKind;
 use keel_state::ShardId;
 
+use super::chronicle::{Period, span};
 use super::cursor::{Cursor, File, Mark, Source, this_hour};
 use super::delivery::Deliveries;
 use super::directory::ACCOUNT_FILES;
 use super::format::{Connection, Format};
 use super::inventory::{FileId, Page};
 use super::link::{Link, Watcher};
+use super::recent::Recent;
 use super::replay::KEPT;
 use super::report::{Report, Status};
 use super::resend::exported;
-use super::{GATHER, Troubles, line};
+use super::{GATHER, HOUR_MS, Troubles, line};
 use crate::process::calendar_ms;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_BACK_EVERY: Duration = Duration::from_secs(60);
+/// A new disk has been given the files that it is to send by then.
+const FILLED_WITHIN: Duration = Duration::from_secs(3600);
 /// A collector that hangs goes on acknowledging until its socket is full, and that holds fewer reports of accounts than this.
 const UNREAD_REPORTS: usize = 150_000;
 /// So much of a file is one write.
@@ -51,13 +55,40 @@ struct Progress<'a> {
     /// Acknowledged since then, and the events in those.
     delivered: VecDeque<Mark>,
     events: usize,
+    recent: Recent,
+    /// How many pieces have been sent, and how many of those delivered.
+    pieces: [u64; 2],
+    /// For each look at the files: how many pieces had been sent at its end, and when it began.
+    looks: VecDeque<(u64, u64)>,
+}
+
+impl<'a> Progress<'a> {
+    fn new(tail: &'a Tail, read: &'a mut Cursor) -> Self {
+        let (delivered, events, recent, pieces, looks) = Default::default();
+        Self { tail, read, delivered, events, recent, pieces, looks }
+    }
+}
+
+/// The connection has ended.
+impl Drop for Progress<'_> {
+    fn drop(&mut self) {
+        let Source { files, .. } = &self.tail.source;
+        files
+            .chronicle
+            .note_gaps(&self.tail.source.feed(), &self.recent.take_before(Instant::now(), self.events));
+    }
 }
 
 impl Watcher<Mark> for Progress<'_> {
     fn handle_deliveries(&mut self, delivered: Vec<Vec<Mark>>) {
+        self.pieces[1] += delivered.iter().flatten().count() as u64;
+        while let Some((_, began_ms)) = self.looks.pop_front_if(|&mut (pieces, _)| pieces <= self.pieces[1]) {
+            self.tail.note_sent(began_ms);
+        }
         if delivered.is_empty() {
             return;
         }
+        delivered.iter().flatten().for_each(|it| self.recent.note(Instant::now(), it.events, it.period));
         self.events += delivered.iter().flatten().map(|it| it.events).sum::<usize>();
         self.delivered.extend(delivered.into_iter().flatten());
         let (unread, before) =
@@ -88,19 +119,26 @@ impl Tail {
             sleep(LOOK_EVERY);
         };
         self.note(Ok(()));
+        self.source.files.chronicle.begin_sending(&self.source.feed(), this_hour() * HOUR_MS);
+        let began = Instant::now();
         loop {
+            let looked_ms = calendar_ms();
             match self.source.unsent(&read, read.from_hour).map(|unsent| unsent.first().map(|it| it.0)) {
                 // A disk that fails has a warning of its own.
                 Err(_) => {}
-                Ok(None) => read.reach(this_hour()),
+                Ok(None) => {
+                    read.reach(this_hour());
+                    if began.elapsed() >= FILLED_WITHIN {
+                        self.note_sent(looked_ms);
+                    }
+                }
                 Ok(Some(hour)) => {
                     let before = read.from_hour;
                     read.reach(hour);
                     if read.from_hour != before {
                         self.source.save(&read);
                     }
-                    let progress =
-                        Progress { tail: self, read: &mut read, delivered: VecDeque::new(), events: 0 };
+                    let progress = Progress::new(self, &mut read);
                     self.note(connect().and_then(|it| self.send_all(it, progress)));
                 }
             }
@@ -113,16 +151,24 @@ impl Tail {
         let (mut sent, mut look_back_at) = (progress.read.clone(), Instant::now());
         let mut link = Link::new(transport, progress);
         link.send(vec![format.probe(calendar_ms())], Some(&[]))?;
+        let mut unreadable = BTreeMap::new();
         loop {
             let mut from_hour = sent.from_hour.max(this_hour().saturating_sub(1));
             if look_back_at <= Instant::now() {
                 (from_hour, look_back_at) = (sent.from_hour, Instant::now() + LOOK_BACK_EVERY);
             }
-            let began = Instant::now();
-            for (hour, file, Range { mut start, end }) in self.source.unsent(&sent, from_hour)? {
+            let (began, began_ms) = (Instant::now(), calendar_ms());
+            // What cannot be read holds up nothing else, and is no reason to begin again.
+            unreadable.retain(|hour, _| (sent.from_hour..from_hour).contains(hour));
+            let unsent =
+                self.source.unsent(&sent, from_hour).map_err(|error| unreadable.insert(from_hour, error));
+            for (hour, file, Range { mut start, end }) in unsent.unwrap_or_default() {
                 while start < end
-                    && let Some((messages, mark)) = self.piece(&mut *format, hour, file, start..end)?
+                    && let Ok(Some((messages, mark))) = self
+                        .piece(&mut *format, hour, file, start..end)
+                        .map_err(|error| unreadable.insert(hour, error))
                 {
+                    link.watcher.pieces[0] += 1;
                     link.send(messages, Some(&[mark]))?;
                     sent.advance(mark);
                     start = mark.offset;
@@ -132,6 +178,15 @@ impl Tail {
                 }
             }
             self.note_pace(began.elapsed() >= self.behind_after);
+            let outcome = unreadable.values().next().map_or(Ok(()), |error| Err(anyhow!("{error:#}")));
+            if outcome.is_ok() {
+                link.watcher.looks.push_back((link.watcher.pieces[0], began_ms));
+            }
+            self.note_with(
+                " with all its files",
+                "they are tried again, and another node sends them too",
+                outcome,
+            );
             sleep(GATHER);
             link.look(0)?;
             if link.needs_probe() {
@@ -148,10 +203,12 @@ impl Tail {
         file: File,
         bytes: Range<u64>,
     ) -> Result<Option<(Vec<Vec<u8>>, Mark)>> {
-        let (now_ms, mark) = (calendar_ms(), |offset, events| Mark { hour, file, offset, events });
+        let now_ms = calendar_ms();
+        let mark = |offset, events, period: Period| Mark { hour, file, offset, events, period };
         if self.source.kind == EventKind::Flows {
             let page = self.source.flows.page(hour, file, bytes.start)?;
-            let mark = mark(bytes.start + page.len, page.flows.len());
+            let mark =
+                mark(bytes.start + page.len, page.flows.len(), span(page.flows.iter().map(|it| it.time_ms)));
             return Ok((page.len > 0).then(|| (format.flows(now_ms, &page.flows), mark)));
         }
         let (shard, end) = (ShardId(file as u16), bytes.end.min(bytes.start + PIECE));
@@ -166,12 +223,20 @@ impl Tail {
         Ok(Some(if self.source.kind == EventKind::Accounts {
             let is_due = |it: &Report| it.event != Status::Reset || shard.0 == ACCOUNT_FILES.start;
             let reports = Vec::from_iter(lines.filter_map(|it| Report::read(shard, it)).filter(is_due));
-            (format.accounts(now_ms, &reports), mark(offset, reports.len()))
+            let period = span(reports.iter().map(|it| it.time.as_millisecond() as u64));
+            (format.accounts(now_ms, &reports), mark(offset, reports.len(), period))
         } else {
             let events = lines.filter_map(|it| Some(exported(shard, line::event(shard, it)?)));
             let events = Vec::from_iter(events.flatten());
-            (format.events(now_ms, &events), mark(offset, events.len()))
+            (
+                format.events(now_ms, &events),
+                mark(offset, events.len(), span(events.iter().map(|it| it.time_ms))),
+            )
         }))
+    }
+
+    fn note_sent(&self, time_ms: u64) {
+        self.source.files.chronicle.note_sent(&self.source.feed(), time_ms);
     }
 
     fn note(&self, outcome: Result<()>) {
@@ -186,9 +251,9 @@ impl Tail {
 
     fn note_with(&self, how: &str, consequence: &str, outcome: Result<()>) {
         let log = format!("the log of {}", <&str>::from(self.source.kind));
-        let name = self.source.name.as_ref().map(|name| format!(" `{name}`")).unwrap_or_default();
+        let collector = self.source.feed().words_for_collector();
         let outcome = outcome.with_context(|| self.collector.clone());
-        self.troubles.note_of(&log, &format!("the collector{name}{how}"), consequence, &outcome);
+        self.troubles.note_of(&log, &format!("{collector}{how}"), consequence, &outcome);
     }
 }
 
@@ -200,7 +265,7 @@ mod tests {
     use keel_functions::{BlockEvent, LogEntry};
 
     use super::*;
-    use crate::block_log::fixtures::{Scratch, event, ipfix_to, plan};
+    use crate::block_log::fixtures::{Scratch, event, expect_bytes, ipfix_message, ipfix_to, plan};
     use crate::block_log::{Files, FlowStore};
 
     #[test]
@@ -236,6 +301,38 @@ mod tests {
         assert!((0..20).all(&mut read_slowly), "a delivery ends the warning");
         assert!((0..3000).any(|turn| !read_slowly(turn)), "the warning never ends");
         // The thread goes on calling this port, so no other test may get it.
+        std::mem::forget(listener);
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_read_is_warned_of_and_holds_up_no_other() {
+        let (folder, troubles, (shard, LogEntry::Event(block, serial))) =
+            (Scratch::new(), Troubles::default(), event(1))
+        else {
+            unreachable!()
+        };
+        let (files, block) =
+            (Files::at(folder.path().to_owned(), plan()), BlockEvent { time_ms: calendar_ms(), ..block });
+        files.append(&[(shard, LogEntry::Event(block, serial))]).unwrap();
+        std::fs::create_dir_all(files.path(block.time_ms / HOUR_MS - 1, shard).join("no file")).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let collector = listener.local_addr().unwrap().to_string();
+        let source = Source { kind: EventKind::Blocks, name: None, flows: FlowStore::new(&files, 1), files };
+        let tail = Tail {
+            source,
+            collector,
+            behind_after: LOOK_BACK_EVERY,
+            first_hours: 2,
+            troubles: troubles.clone(),
+        };
+        std::thread::spawn(move || tail.run(|| ipfix_to(&tail.collector)));
+        let stream = listener.accept().unwrap().0;
+        expect_bytes(&stream, &ipfix_message((shard, LogEntry::Event(block, serial)))[16..]);
+        let is_warned_of = |_| {
+            sleep(GATHER);
+            troubles.list().concat().contains("with all its files")
+        };
+        assert!((0..400).any(is_warned_of));
         std::mem::forget(listener);
     }
 }

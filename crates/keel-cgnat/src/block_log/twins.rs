@@ -1,6 +1,6 @@
 //! Finds the [arrears](super::arrears) whose other copy is lost: its node is forgotten, or does not have them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -19,8 +19,8 @@ const LACKS_THEM: &str = "it does not have them";
 
 #[derive(Default)]
 pub(super) struct Twins {
-    /// Each twin, with the run of its node that has been asked. Every new run may have another disk.
-    asked: BTreeSet<[Member; 2]>,
+    /// For each twin, the run of its node that was last asked, and when its disk had last lost files. Every new run may have another disk.
+    asked: BTreeMap<Member, (Member, Option<u64>)>,
     /// The files that have yet to be copied again.
     pub exposed: BTreeSet<String>,
 }
@@ -33,8 +33,11 @@ impl Twins {
                 self.exposed.extend(names);
                 continue;
             }
-            let run = contacts.present.iter().map(|node| node.member).find(|run| run.node == twin.node);
-            let Some(run) = run.filter(|&run| !self.asked.contains(&[twin, run])) else { continue };
+            let node = contacts.present.iter().find(|node| node.member.node == twin.node);
+            let disk = node.map(|node| (node.member, arrears.watched_from_ms(&node.name)));
+            let Some(disk @ (run, _)) = disk.filter(|disk| self.asked.get(&twin) != Some(disk)) else {
+                continue;
+            };
             // An empty disk lacks the first, and an old one the last.
             let [first, last] =
                 [names.first(), names.last()].map(|it| it.expect("a twin has a file").clone());
@@ -45,7 +48,7 @@ impl Twins {
                 Err(error) if error.to_string() == LACKS_THEM => self.exposed.extend(names),
                 Err(_) => continue,
             }
-            self.asked.insert([twin, run]);
+            self.asked.insert(twin, disk);
         }
         Ok(())
     }

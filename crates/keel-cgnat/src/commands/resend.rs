@@ -10,7 +10,7 @@ use keel_functions::EventKind;
 
 use super::who::time;
 use crate::admin::Client;
-use crate::block_log::{Resending, connect_to_collector};
+use crate::block_log::{Chronicle, Feed, Resending, connect_to_collector, consult, in_seconds};
 use crate::config::Config;
 use crate::output::{WrongArgument, say};
 use crate::process::block_on;
@@ -65,7 +65,7 @@ impl Resend {
     pub fn run(&self, config: &Config) -> Result<()> {
         let [from, until] = self.period().map_err(WrongArgument)?;
         let times = from.as_millisecond().max(0) as u64..=until.as_millisecond().max(0) as u64;
-        let from_ms = *times.start();
+        let period @ [from_ms, _] = [*times.start(), *times.end()];
         let named = |name: &String| {
             let found = config.log.more_collectors.iter().find(|it| it.name == *name);
             found.ok_or_else(|| {
@@ -85,7 +85,10 @@ impl Resend {
                 Ok(roll) => (roll.running, Some(roll.forgotten)),
                 Err(_) => (client.members().iter().filter(|node| !node.gone).cloned().collect(), None),
             };
-            let connection = connect_to_collector(collector, config, DOMAIN)
+            // A gap that is noted after this stays, since its events may have been sent before it opened.
+            let chronicle = Chronicle::new("", &config.cluster.name, config.plan.first_block());
+            let answers = consult(&chronicle, &nodes, client.credentials()).await;
+            let connection = connect_to_collector(collector, config, DOMAIN, &chronicle)
                 .with_context(|| format!("cannot reach the collector at {collector}"))?;
             let mut resending = Resending::new(&nodes, client.credentials(), times, connection, rate)?;
             let is_usual = |kind: Kind| further.is_none_or(|it| it.events.contains(&kind.into()));
@@ -105,13 +108,37 @@ impl Resend {
             if wants(Kind::Flows) && is_old && (flows > 0 || client.plan(config).await?.logs_flows()) {
                 say!("Flows are kept for only {hours} hours (`log.keep_flows_hours`).");
             }
-            if let Some(remark) =
-                judge(resending.unread.into_values().collect(), forgotten.as_deref(), from_ms)?
-            {
-                say!("{remark}");
+            let Resending { unread, omissions, .. } = resending;
+            let remark = judge(unread.values().cloned().collect(), forgotten.as_deref(), from_ms)?;
+            ensure!(omissions.is_empty(), "events were left out: {}", Vec::from_iter(omissions).join("; "));
+            let kinds = [Kind::Blocks, Kind::Flows, Kind::Accounts].into_iter().filter(|&it| wants(it));
+            let feeds =
+                Vec::from_iter(kinds.map(|it| Feed { kind: it.into(), collector: self.collector.clone() }));
+            let read = Vec::from_iter(nodes.iter().filter(|node| !unread.contains_key(&node.name)));
+            let uncopied = forgotten.iter().flatten().filter(|it| it.copied.is_none()).map(|it| &it.name);
+            if let Some(away) = unread.keys().chain(uncopied).next() {
+                // Again, since a disk may have been swapped meanwhile.
+                let answers = consult(&chronicle, read.iter().copied(), client.credentials()).await;
+                let doubted = answers.doubted(&chronicle, away, &feeds, from_ms).join(", ");
+                ensure!(
+                    doubted.is_empty(),
+                    "events may be left out: {away} could not be read, and the disks of {doubted} may have been replaced since it \
+                     last compared its files with them; run this again once {away} is back"
+                );
             }
-            let omissions = Vec::from_iter(resending.omissions);
-            ensure!(omissions.is_empty(), "events were left out: {}", omissions.join("; "));
+            remark.iter().for_each(|remark| say!("{remark}"));
+            let mut deleted = Vec::new();
+            for feed in feeds.iter().filter(|feed| answers.go_to(feed, collector)) {
+                let words =
+                    |[from, until]: [_; 2]| format!("{} from {from} to {until}", <&str>::from(feed.kind));
+                deleted.extend(chronicle.fill(feed, period).iter().map(in_seconds).map(words));
+            }
+            consult(&chronicle, read, client.credentials()).await;
+            ensure!(
+                deleted.is_empty(),
+                "the collector may lack {} for good, since a disk had deleted some; `keel status` no longer warns of that",
+                deleted.join(", and ")
+            );
             Ok(())
         })
     }

@@ -6,6 +6,7 @@
 //! | `log-flows`, `log-flows-out` | take the log of flows to the disks, and from there to the collector |
 //! | `log-flows-twins`, `log-flows-files` | keep its cursors and files on two disks, and delete old ones |
 //! | `log-scrub`, `log-expiry` | keep its files on two disks, and delete old ones |
+//! | `log-chronicle` | keeps what no line of it says on every disk |
 //! | `radius` | takes accounting messages to the disks |
 //! | `log-tail` | each takes one kind of event from this node's disk to one collector |
 //! | `bgp` (if configured) | tells BIRD which addresses to announce |
@@ -44,8 +45,8 @@ use crate::admin::{
     WorstAddresses,
 };
 use crate::block_log::{
-    self, AccountLines, Count, Courier, Files, FindReports, FlowRequest, Host, LocalDisk, Located, Marks,
-    NO_LOG, ReadLines, Reports, Troubles, check_times,
+    self, AccountLines, Count, Courier, Exchange, Files, FindReports, FlowRequest, Host, LocalDisk, Located,
+    Marks, NO_LOG, ReadLines, Reports, Troubles, check_times,
 };
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -160,6 +161,11 @@ impl<L: Layout> Extension for Services<L> {
                 known.add(marks);
                 return Some(Envelope::reply::<Marks>(&Marks(known.list())));
             }
+            if let Some(exchange) = request.open::<Exchange>() {
+                return Some(Envelope::reply::<Exchange>(
+                    &self.with_log(|log| Ok(exchange.answer(log))).await?,
+                ));
+            }
             if let Some(request) = request.open::<FlowRequest>() {
                 let store = self.reports.flow_store.clone();
                 let work = move |_: &Files| request.answer(&store.context(NO_LOG)?);
@@ -227,6 +233,7 @@ impl<L: Layout> Extension for Services<L> {
                 status.log_backlog += owed + flows.backlog();
                 let is_owing = owed > 0 || self.log_troubles.lacks_collector();
                 status.troubles.extend(is_owing.then(|| FunctionStatus::FILES_OWED.to_owned()));
+                status.troubles.extend(self.log.iter().flat_map(|log| log.chronicle.warnings()));
                 let contacts = self.host.contacts().await?;
                 status.troubles.extend(BTreeSet::from_iter(
                     disk.doubt.trouble(&contacts).into_iter().chain(flows.doubt(&contacts)),

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use keel_functions::EventKind;
 use keel_node::admin::Credentials;
 use tokio::runtime::Runtime;
 
@@ -13,10 +14,12 @@ use super::requests::Peer;
 use super::segment::{Cursor, Name, Segment};
 use super::store::{Place, SILENCE};
 use super::{FlowHost, FlowStore, LOG};
+use crate::block_log::chronicle::{Feed, Period, span};
 use crate::block_log::delivery::Deliveries;
 use crate::block_log::format::Connection;
 use crate::block_log::format::Format;
 use crate::block_log::link::{Link, Watcher};
+use crate::block_log::recent::Recent;
 use crate::block_log::replay::KEPT;
 use crate::block_log::{GATHER, Troubles, runtime};
 use crate::process::calendar_ms;
@@ -34,8 +37,8 @@ pub(super) struct Exporter<H> {
     pub troubles: Troubles,
 }
 
-/// One page that has been written: where it ends, and its events.
-type Piece = (Place, usize);
+/// One page that has been written: where it ends, its events, and their times.
+type Piece = (Place, usize, Period);
 
 impl<H: FlowHost> Exporter<H> {
     /// One connection after another, while any is needed.
@@ -54,7 +57,9 @@ impl<H: FlowHost> Exporter<H> {
 
     /// Returns when the connection has failed.
     pub fn export(&self, (transport, format): Connection, runtime: &Runtime) -> Result<()> {
-        let link = Link::new(transport, Cursors { exporter: self, unread: VecDeque::new(), events: 0 });
+        let cursors =
+            Cursors { exporter: self, unread: VecDeque::new(), events: 0, recent: Recent::default() };
+        let link = Link::new(transport, cursors);
         let (sent, unreadable) = Default::default();
         let mut session =
             Session { exporter: self, runtime, link, format, began: Instant::now(), sent, unreadable };
@@ -164,7 +169,8 @@ impl<H: FlowHost> Session<'_, H> {
                     true => vec![self.format.probe(calendar_ms())],
                     false => self.format.flows(calendar_ms(), &flows),
                 };
-                self.link.send(messages, Some(&[((name, offset + len), flows.len())]))?;
+                let piece = ((name, offset + len), flows.len(), span(flows.iter().map(|it| it.time_ms)));
+                self.link.send(messages, Some(&[piece]))?;
                 Ok(len > 0)
             }
             Err(error) => {
@@ -181,6 +187,15 @@ struct Cursors<'a, H> {
     /// What the collector's socket may still hold, oldest first, and how many events that is.
     unread: VecDeque<Piece>,
     events: usize,
+    recent: Recent,
+}
+
+/// The connection has ended.
+impl<H> Drop for Cursors<'_, H> {
+    fn drop(&mut self) {
+        let gaps = self.recent.take_before(Instant::now(), self.events);
+        self.exporter.store.chronicle().note_gaps(&Feed::first(EventKind::Flows), &gaps);
+    }
 }
 
 impl<H: FlowHost> Watcher<Piece> for Cursors<'_, H> {
@@ -190,13 +205,14 @@ impl<H: FlowHost> Watcher<Piece> for Cursors<'_, H> {
             store.is_sending().store(true, Ordering::Relaxed);
             self.exporter.note(Ok(()));
         }
-        for piece @ ((name, end), events) in delivered.into_iter().flatten() {
+        for piece @ ((name, end), events, period) in delivered.into_iter().flatten() {
             store.update(name, |it| it.header.cursor.advance(Cursor { delivered: end, read: 0 }));
             self.unread.push_back(piece);
             self.events += events;
+            self.recent.note(Instant::now(), events, period);
         }
-        while let Some(((name, end), events)) =
-            self.unread.pop_front_if(|&mut (_, events)| self.events - events >= KEPT)
+        while let Some(((name, end), events, _)) =
+            self.unread.pop_front_if(|&mut (_, events, _)| self.events - events >= KEPT)
         {
             store.update(name, |it| it.header.cursor.advance(Cursor { delivered: end, read: end }));
             self.events -= events;

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use keel_cluster::Registration;
-use keel_functions::FlowEvent;
+use keel_functions::{EventKind, FlowEvent};
 use keel_node::admin::Credentials;
 use keel_state::ShardId;
 use tokio::time::sleep;
@@ -75,7 +75,9 @@ impl<H: FlowHost> FlowLog<H> {
         if let Some(collector) = &config.log.collector {
             let exporter = self.exporter(collector, config.log.protocol.is_udp());
             let (config, domain) = (config.clone(), FIRST_DOMAIN + u32::from(me.member.node.0));
-            spawn("log-flows-out", move || exporter.serve(|| connect(&exporter.collector, &config, domain)))?;
+            spawn("log-flows-out", move || {
+                exporter.serve(|| connect(&exporter.collector, &config, domain, exporter.store.chronicle()))
+            })?;
         }
         let (mut writer, watcher) = (self.writer(), self.clone());
         spawn("log-flows", move || {
@@ -106,11 +108,20 @@ impl<H: FlowHost> FlowLog<H> {
 
     /// It never waits for this node's disk.
     async fn watch(&self) {
-        let twins = self.twins();
+        let (twins, mut runs, mut asked_ms) = (self.twins(), Vec::new(), None);
         for look in 1_u64.. {
             sleep(LOOK_EVERY).await;
+            let began_ms = calendar_ms();
             let Some(contacts) = self.host.contacts().await else { continue };
-            twins.compare(&contacts, look % LOOKS_IN_STOCKTAKING == 0).await;
+            let before = std::mem::replace(&mut runs, contacts.present.iter().map(|it| it.member).collect());
+            let is_thorough = look % LOOKS_IN_STOCKTAKING == 0 || runs != before;
+            let is_answered = twins.compare(&contacts, is_thorough).await;
+            if is_thorough {
+                asked_ms = (is_answered && contacts.absent.is_empty()).then_some(began_ms);
+            }
+            if let Some(time_ms) = asked_ms.take_if(|_| self.store.has_second_copies(&contacts)) {
+                self.store.chronicle().note_compared(EventKind::Flows, time_ms);
+            }
         }
     }
 

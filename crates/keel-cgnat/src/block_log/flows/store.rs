@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use keel_functions::OpenedFlow;
+use keel_functions::{EventKind, OpenedFlow};
 use keel_node::function::FunctionStatus;
 use nix::sys::statvfs::statvfs;
 
@@ -22,7 +22,7 @@ use super::segment::{Cursor, HEADER_LEN, Header, Name, OPEN_FOR_MS, Segment, Sta
 use crate::block_log::directory::FLOWS;
 use crate::block_log::hung::{Hung, Progress};
 use crate::block_log::time::HOUR_MS;
-use crate::block_log::{Contacts, Files, expiry};
+use crate::block_log::{Chronicle, Contacts, Files, expiry};
 use crate::process::calendar_ms;
 
 /// A segment takes no more events once it has so many bytes.
@@ -40,6 +40,7 @@ pub(crate) struct FlowStore(Arc<Shared>);
 struct Shared {
     folder: PathBuf,
     hung: Hung,
+    chronicle: Chronicle,
     keep: Duration,
     /// Of the node's runs before this one, and when this began. See [`expiry`].
     uptime: (Duration, Instant),
@@ -67,6 +68,7 @@ impl FlowStore {
         Self(Arc::new(Shared {
             folder,
             hung,
+            chronicle: files.chronicle.clone(),
             keep: Duration::from_hours(keep_hours.into()),
             uptime: (earlier.ok().flatten().unwrap_or_default(), Instant::now()),
             is_loaded: AtomicBool::default(),
@@ -129,6 +131,7 @@ impl FlowStore {
                 Some(left) => self.update(name, |it| it.len = left),
                 None => drop(self.state().segments.remove(&name)),
             }
+            self.chronicle().note_loss();
         }
         Ok(())
     }
@@ -271,8 +274,8 @@ impl FlowStore {
 
     /// Its twin then finds that it is the only one.
     fn forget_if_gone(&self, name: Name, error: &io::Error) {
-        if error.kind() == ErrorKind::NotFound {
-            self.state().segments.remove(&name);
+        if error.kind() == ErrorKind::NotFound && self.state().segments.remove(&name).is_some() {
+            self.chronicle().note_loss();
         }
     }
 
@@ -354,6 +357,14 @@ impl FlowStore {
             state.memory.remove(&name);
             segment
         };
+        if segment.len > 0 {
+            let [first, last] = segment.header.times_ms;
+            // A header that was damaged has every earlier time.
+            self.chronicle().note_deletion(
+                EventKind::Flows,
+                [first.max(name.began_ms.saturating_sub(HOUR_MS)).min(last), last],
+            );
+        }
         let path = self.path(name);
         match self.0.hung.guard(&path, |path, _| fs::remove_file(path)) {
             Err(error) if error.kind() != ErrorKind::NotFound && segment.is_on_disk => {
@@ -410,6 +421,16 @@ impl FlowStore {
         let forgotten = any(Standing::Forgotten).then_some(FunctionStatus::FILES_OF_FORGOTTEN);
         let is_unchecked = self.check_loaded().is_err() || any(Standing::Unasked) || any(Standing::Short);
         forgotten.or(is_unchecked.then_some(FunctionStatus::FILES_UNCHECKED)).map(str::to_owned)
+    }
+
+    /// Whether each segment's twin had all of it when it was last asked, or is away.
+    pub(super) fn has_second_copies(&self, contacts: &Contacts) -> bool {
+        let is_short = |it: &Segment| !matches!(it.standing(contacts), Standing::Sound | Standing::Near);
+        self.check_loaded().is_ok() && self.first(is_short).is_none()
+    }
+
+    pub(super) fn chronicle(&self) -> &Chronicle {
+        &self.0.chronicle
     }
 
     /// Whether it has been left alone for longer than its writer takes to copy new events.

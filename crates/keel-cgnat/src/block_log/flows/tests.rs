@@ -339,6 +339,39 @@ async fn a_new_connection_begins_with_what_a_socket_can_hold_and_a_twin_sends_no
 }
 
 #[tokio::test]
+async fn flows_that_are_too_many_to_be_sent_again_are_named_when_their_connection_ends() {
+    let mut cluster = Cluster::new("..").await;
+    let chronicle = cluster.log(0).store.chronicle().clone();
+    chronicle.add_feed(crate::block_log::Feed::first(EventKind::Flows), "");
+    cluster.report(0, 0..KEPT as u32 + 50_000).await;
+    let collector = cluster.connect(0);
+    until("they are delivered", || cluster.log(0).store.backlog() == 0).await;
+    assert!(chronicle.warnings().is_empty());
+    drop(collector);
+    until("they are named", || {
+        chronicle.warnings().concat().contains("may lack flows from 1970-01-01T00:00:00Z")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_segment_that_is_deleted_before_a_further_collector_has_it_is_named() {
+    let mut cluster = Cluster::new("..").await;
+    cluster.report(0, 5000..5005).await;
+    let feed = crate::block_log::Feed { kind: EventKind::Flows, collector: Some("siem".to_owned()) };
+    for (node, sent_ms, warnings) in [(0, 5004, 1), (1, 5005, 0)] {
+        let store = cluster.log(node).store;
+        store.chronicle().add_feed(feed.clone(), "");
+        store.chronicle().note_sent(&feed, sent_ms);
+        store.update(store.select(|_| true)[0].0, |it| {
+            it.header.cursor = Cursor { delivered: it.len, read: it.len }
+        });
+        assert!(store.make_room(|| true).unwrap());
+        assert_eq!(store.chronicle().warnings().len(), warnings);
+    }
+}
+
+#[tokio::test]
 async fn a_disk_that_loses_its_segments_while_its_node_runs_is_refilled() {
     let cut_short = |path: &PathBuf| fs::File::options().write(true).open(path)?.set_len(HEADER_LEN + 9);
     for lose in [|path: &PathBuf| fs::remove_file(path), cut_short] {

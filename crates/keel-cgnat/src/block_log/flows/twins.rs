@@ -105,7 +105,9 @@ impl Twins {
     }
 
     /// Asks each twin about the segments that are in doubt, and each new run of one about all. So are all, if it is to be `thorough`.
-    pub async fn compare(&self, contacts: &Contacts, thorough: bool) {
+    /// Returns whether all have answered.
+    pub async fn compare(&self, contacts: &Contacts, thorough: bool) -> bool {
+        let mut is_answered = true;
         for node in &contacts.present {
             let is_asked = |it: &Segment| {
                 it.header.twin == Some(node.member.node)
@@ -114,9 +116,10 @@ impl Twins {
             let names = Vec::from_iter(self.store.select(is_asked).into_iter().map(|(name, _)| name));
             if !names.is_empty() {
                 // One that does not answer vouches for nothing.
-                let _ = self.compare_with(node, &names).await;
+                is_answered &= self.compare_with(node, &names).await.is_ok();
             }
         }
+        is_answered
     }
 
     async fn compare_with(&self, node: &Registration, names: &[Name]) -> Result<()> {

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use keel_functions::EventKind;
 use keel_state::Member;
 use tokio::time::sleep;
 
@@ -21,6 +22,7 @@ use self::pass::Pass;
 use super::inventory::Listing;
 use super::{Contacts, Host, LocalDisk, Troubles, runtime};
 use crate::config::Credentials;
+use crate::process::calendar_ms;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// For lines that have just been written here to reach their second disk in the usual way.
@@ -155,7 +157,7 @@ impl Scrubber {
         if !is_due {
             return;
         }
-        let began = Instant::now();
+        let (began, began_ms) = (Instant::now(), calendar_ms());
         // In case it is broken off.
         self.due_at = began;
         self.debt.has_grown.store(false, Ordering::Relaxed);
@@ -168,6 +170,9 @@ impl Scrubber {
         if is_complete {
             self.disk.doubt.settle(self.causes, contacts);
         }
+        if is_complete && contacts.absent.is_empty() {
+            self.disk.files.chronicle.note_compared(EventKind::Blocks, began_ms);
+        }
         if !is_one_zone && outcome.is_ok() {
             self.debt.settle();
         }
@@ -176,7 +181,7 @@ impl Scrubber {
     /// Newest hours first. Returns whether every node that is in contact took part.
     async fn pass(&mut self, contacts: &Contacts, grace: Duration) -> Result<bool> {
         let files = &self.disk.files;
-        let began_ms = crate::process::calendar_ms();
+        let began_ms = calendar_ms();
         let own = Listing::read(files, self.disk.keep_days)?;
         let ledger = self.ledger.get_or_insert_with(|| Ledger::load(files));
         ledger.retain(|hour| own.hours.contains_key(hour));
