@@ -76,6 +76,11 @@ pub trait Opinions {
         true
     }
 
+    /// Whether `peer` last said that it stands aside.
+    fn stands_aside(&self, _peer: NodeId) -> bool {
+        false
+    }
+
     /// Whether `peer` fell silent along with one that has been lost, as a whole zone does. In a large cluster most peers are
     /// heard seldom, and count as in contact for a while yet.
     fn is_missing(&self, _peer: NodeId) -> bool {

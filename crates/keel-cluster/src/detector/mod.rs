@@ -146,6 +146,10 @@ impl Opinions for Detector {
         self.peers.get(peer).map(|peer| peer.contacts_changed_at)
     }
 
+    fn stands_aside(&self, peer: NodeId) -> bool {
+        self.peers.get(peer).is_some_and(|peer| matches!(peer.view.fitness, Fitness::Aside(_)))
+    }
+
     fn is_ready(&self, peer: NodeId) -> bool {
         self.peers.get(peer).is_some_and(|peer| peer.view.ready)
     }

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use keel_state::{Cause, Entry, MAX_BACKUPS, Member, ShardId, Standing};
+use keel_state::{Cause, Entry, MAX_BACKUPS, Member, NodeId, ShardId, Standing};
 
 use super::{Reconciler, Step, all_complete, is_in};
-use crate::members::Willingness;
+use crate::members::{Duty, Willingness};
 
 /// How long a kept copy that has woken is left to catch up, before it is made a backup and packets wait for it.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -34,6 +34,28 @@ impl Reconciler<'_> {
         self.is_exposed(holders)
             && holders.iter().all(|holder| holder.node != member.node)
             && (holders.len() < self.settings.copies || self.adds_zone(member, holders))
+            && !self.may_leave(member, holders)
+    }
+
+    /// Whether `member` is about to stop, and the other `holders` are to do without it.
+    pub(super) fn may_leave(&self, member: Member, holders: &[Member]) -> bool {
+        self.members.duty(member.node) == Duty::Leave && self.lets_leavers_go(holders)
+    }
+
+    /// Whether these `holders` are enough for a shard, though a node that is about to stop could be one more. They are if two
+    /// of them will stay, in two zones, and the rest of the copies would need a node that stands aside. That may never be well
+    /// enough to be given them, so the other would only wait, and then go as if it had crashed.
+    pub(super) fn lets_leavers_go(&self, holders: &[Member]) -> bool {
+        let is_aside = |node: NodeId| self.detector.stands_aside(node);
+        let stays = |&node: &NodeId| self.members.duty(node) != Duty::Leave && !is_aside(node);
+        let nodes = || self.members.iter().map(|it| it.member.node);
+        let staying = || holders.iter().map(|it| it.node).filter(stays);
+        let Some(second) = staying().nth(1) else { return false };
+        let is_apart = |node| !self.members.share_zone(node, second);
+        nodes().any(is_aside)
+            && nodes().filter(|&node| !self.members.is_draining(node) && !is_aside(node)).count()
+                < self.settings.copies
+            && (staying().any(is_apart) || !nodes().any(is_apart))
     }
 
     /// Whether `new` leaves this node the owner, and gives an exposed shard a backup that makes it less so.

@@ -154,6 +154,9 @@ impl Reconciler<'_> {
         let share_zone = |one, other| self.members.share_zone(one, other);
         // A second zone matters more than a backup's routers, but is no reason to keep a node from draining.
         for duty in [Duty::Serve, Duty::Drain, Duty::Leave] {
+            if duty == Duty::Leave && chosen.len() < self.settings.copies && self.lets_leavers_go(&chosen) {
+                break;
+            }
             let candidates = self
                 .by_willingness(shard)
                 .filter(|&member| self.members.duty(member.node) == duty && fit(member));

@@ -32,7 +32,7 @@ impl Reconciler<'_> {
     }
 
     /// One step towards the placement: add a backup, hand over, or drop a backup. None of them leaves fewer
-    /// complete copies than are wanted (rule 8).
+    /// complete copies than are wanted (rule 8), or than two if a node [must be let go](Self::lets_leavers_go).
     pub(super) fn walk(
         &self,
         shard: ShardId,
@@ -93,17 +93,16 @@ impl Reconciler<'_> {
             return Some(Step::Stop(entry.epoch));
         } else {
             // The only copy in another zone is not wanted while its node is missing, but it is no surplus.
-            let covers = |backup: Member| {
-                self.would_cover(
-                    backup,
-                    &entry.holders().filter(|&other| other != backup).collect::<Vec<_>>(),
-                )
-            };
+            let beside = |backup: Member| Vec::from_iter(entry.holders().filter(|&other| other != backup));
+            let covers = |backup: Member| self.would_cover(backup, &beside(backup));
             let surplus =
                 entry.backups.iter().position(|&backup| !wanted.contains(&backup) && !covers(backup))?;
             // A policy that this node lacks may ask for more copies.
             let is_current = self.policy >= entry.policy;
-            (is_current && entry.holders().count() > self.settings.copies)
+            // Kept copies are let go first, or the entry would go on listing it among them.
+            let may_leave =
+                entry.past.is_empty() && self.may_leave(backups[surplus], &beside(backups[surplus]));
+            (is_current && (entry.holders().count() > self.settings.copies || may_leave))
                 .then(|| backups.remove(surplus))?;
         }
         Some(Step::Write(self.next_entry(shard, entry, owner, backups, Cause::Move)))

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use keel_cluster::{Delivery, PathReport, Readiness, Unfit};
+use keel_cluster::{Delivery, Duty, PathReport, Readiness, Unfit};
+use keel_state::Entry;
 use keel_state::testing::member;
 
 use crate::cluster::Cluster;
@@ -33,8 +34,12 @@ struct Loaded {
 
 impl Loaded {
     fn new(nodes: usize) -> Self {
+        Self::with_copies(nodes, 2)
+    }
+
+    fn with_copies(nodes: usize, copies: usize) -> Self {
         let (loads, deliveries) = (vec![WELL; nodes], vec![Delivery::default(); nodes]);
-        let cluster = Cluster::new(nodes, 2, 6 * nodes).in_newest_format();
+        let cluster = Cluster::new(nodes, copies, 6 * nodes).in_newest_format();
         let mut loaded = Self {
             cluster,
             loads,
@@ -219,6 +224,26 @@ fn a_node_stays_although_all_its_peers_keep_stalling_together() {
         it.cluster.stalled = vec![1, 2];
         it.cluster.run(stall);
         assert!((0..940).all(|_| (it.run(1), it.reasons(0).is_empty()).1));
+    }
+}
+
+#[test]
+fn a_node_that_stops_is_let_go_although_the_only_place_for_its_third_copies_stands_aside() {
+    for stopping in [&[0][..], &[0, 1]] {
+        let mut it = Loaded::with_copies(4, 3);
+        (0..24).for_each(|_| _ = it.flap(2));
+        assert!(it.is_out(2));
+        for &node in stopping {
+            it.cluster.register(&it.cluster.registration(node).with_duty(Duty::Leave));
+        }
+        for _ in 0..24 {
+            it.flap(2);
+            let is_on_two =
+                |entry: &Entry| entry.holders().filter(|&holder| holder != member(2)).count() >= 2;
+            assert!(it.cluster.map.iter().flatten().all(is_on_two));
+        }
+        let has_left = it.cluster.map.iter().flatten().all(|entry| !entry.lists(member(0)));
+        assert_eq!(has_left, stopping.len() == 1, "it goes just if two sound nodes stay");
     }
 }
 
