@@ -41,7 +41,7 @@ seed 1452 made one of 598 bytes, with room for 597. A node refuses any setting b
 twelve kills and pauses, also of every node at once, with right calendars (52 of 52 right, no gap). In unit tests: 400 steps of 450 ms (`many_small_steps_blame_nobody`), and the randomised test with 400 seeds.
 The first case still says `mended`, with 60 gaps.
 
-**Left:** from reading, a worker reads the calendar once a round, so one that stalls within a round for over half a second, and stays owner, can log a step back and a step forward. That costs gaps and no wrong answer. The pauses above did not show it.
+**Left:** from reading, a worker reads the calendar once a round, so one that stalls within a round for over half a second, and stays owner, can log a step back and a step forward. That costs gaps and no wrong answer. The pauses above did not show it. That was [mended later](log-who-stall-looks-like-a-step.md).
 
 **Changed tests.**
 - The simulator's 640 bytes was wrong, and 680 is as strict. No node can have such a batch: the smallest `cluster.mtu` is 1200, and `the_largest_transaction_fits_a_batch_at_the_smallest_mtu` requires room there for

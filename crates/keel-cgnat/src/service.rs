@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::net::IpAddr;
 use std::ops::ControlFlow;
+use std::time::{Duration, SystemTime};
 
 use keel_functions::{Flow, Layout, Middlebox, Narrow, Occupancy};
 use keel_node::admin::ShardFill;
 use keel_node::function::{Plan as _, Service, StateOf};
-use keel_state::{Formats, NetworkFunction, Store};
+use keel_state::{Formats, NetworkFunction, Store, Time};
 
 use crate::plan::NodePlan;
 use crate::process::calendar_ms;
@@ -48,7 +49,7 @@ impl<L: Layout> Service for Nat<L> {
 
     #[inline]
     fn begin_round(function: &mut Middlebox<L>) {
-        function.set_calendar(calendar_ms());
+        function.follow_calendar(calendar_ms(), read_both_clocks);
     }
 
     fn counters(function: &Middlebox<L>) -> Vec<(&'static str, u64)> {
@@ -87,5 +88,15 @@ impl<L: Layout> Service for Nat<L> {
         step: usize,
     ) -> ControlFlow<(), Option<Flow<L>>> {
         function.next_flow_of(state, record, step)
+    }
+}
+
+/// The calendar, and the worker's clock at the same moment. A stall between the two would look like a step of the calendar.
+fn read_both_clocks() -> (Duration, Time) {
+    loop {
+        let (before, calendar, after) = (crate::now(), SystemTime::UNIX_EPOCH.elapsed(), crate::now());
+        if after.since(before) < Duration::from_millis(20) {
+            return (calendar.unwrap_or_default(), after);
+        }
     }
 }

@@ -266,9 +266,9 @@ impl<L: Layout> Middlebox<L> {
             return Err(DropReason::TableFull);
         }
         if let Some(log) = log {
-            block_log::assign(state, log, self.calendar_ms, subscriber, nat.block_of(external))?;
+            block_log::assign(state, log, self.log_time_ms(state), subscriber, nat.block_of(external))?;
         } else if is_unlogged && state.derived().has_log() {
-            block_log::count::end(state, self.calendar_ms);
+            block_log::count::end(state, self.log_time_ms(state));
         }
         self.notes.add(Note::BlocksAssigned, is_new_block.into());
         Ok(())

@@ -7,13 +7,17 @@ use crate::block_log::runs::Tending;
 use crate::{DropReason, Layout, Run, State, SubscriberName};
 
 impl<L: Layout> Middlebox<L> {
-    fn tending(&self) -> Option<Tending<'_>> {
-        Some(Tending { nat: self.plan.nat.as_ref()?, log: self.plan.log.as_ref()?, now_ms: self.calendar_ms })
+    fn tending(&self, state: &State<'_, L>) -> Option<Tending<'_>> {
+        Some(Tending {
+            nat: self.plan.nat.as_ref()?,
+            log: self.plan.log.as_ref()?,
+            now_ms: self.log_time_ms(state),
+        })
     }
 
     /// Takes one of the [runs to tend](crate::Occupancy::runs_to_tend) a step further, and returns whether it has.
     pub fn tend_run(&mut self, state: &mut State<'_, L>, run: Run) -> bool {
-        self.check_policy().is_ok() && self.tending().is_some_and(|it| it.tend(state, run) == Ok(true))
+        self.check_policy().is_ok() && self.tending(state).is_some_and(|it| it.tend(state, run) == Ok(true))
     }
 
     /// Whether the log names `subscriber` already for the free block of an `external` port.
@@ -25,6 +29,6 @@ impl<L: Layout> Middlebox<L> {
         external: SocketAddrV4,
     ) -> Result<bool, DropReason> {
         let has_runs = !state.derived().runs().is_empty() && state.derived().has_log();
-        self.tending().filter(|_| has_runs).map_or(Ok(false), |it| it.names(state, subscriber, external))
+        self.tending(state).filter(|_| has_runs).map_or(Ok(false), |it| it.names(state, subscriber, external))
     }
 }

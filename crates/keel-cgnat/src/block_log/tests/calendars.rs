@@ -282,6 +282,20 @@ fn time_that_a_shards_clock_has_lost_unnoted_makes_gaps() {
     assert_eq!(shard.gaps()[5], 1);
 }
 
+#[test]
+fn a_stall_after_the_worker_has_read_the_calendar_is_no_step() {
+    let mut shard = Shard::new("stall", 0);
+    shard.run(5, &[1]);
+    let (before, clock) = (shard.present().checkpoint, shard.pair.now());
+    let calendar = Duration::from_millis(shard.true_ms() as u64);
+    shard.pair.transact(SHARD, |function, _| {
+        function.follow_calendar(1 + calendar.as_millis() as u64, || (calendar, clock))
+    });
+    shard.pair.advance(Duration::from_secs(2));
+    let after = shard.present().checkpoint;
+    assert!(after.era == before.era && after.time_ms >= before.time_ms + 2000, "{before:?}, {after:?}");
+}
+
 /// Too small to begin an era, but they add up to minutes.
 #[test]
 fn many_small_steps_blame_nobody() {
