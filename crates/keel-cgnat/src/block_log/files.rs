@@ -16,13 +16,15 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keel_functions::{BlockEvent, Checkpoint, LogEntry, Plan};
 use keel_node::admin::Credentials;
+use keel_node::config::machine::try_to_write_in;
 use keel_state::{ShardId, Time};
+use nix::errno::Errno;
 use twox_hash::XxHash3_64;
 
 use super::chronicle::Chronicle;
 use super::directory::{Directory, STEPS};
 use super::expiry::{self, Expiry};
-use super::hung::Progress;
+use super::hung::{Hung, Progress};
 use super::time::{HOUR_MS, LOOK_BACK_MS};
 use super::{Entry, line, steps};
 use crate::config::Config;
@@ -73,11 +75,25 @@ impl Files {
         Self { plan, ..self.clone() }
     }
 
-    /// Makes the folder, so that a node which cannot says so as it starts.
+    /// Makes the folder.
     pub fn prepare(&self) -> Result<()> {
-        make_folder(&self.root)
-            .and_then(|()| sync_folders(&self.root, File::sync_all))
+        let make = |root: &Path, progress: Progress| {
+            make_folder(root)
+                .and_then(|()| sync_folders(root, |folder| folder.sync_all().inspect(|()| progress.note())))
+        };
+        self.hung
+            .guard(&self.root, make)
             .with_context(|| format!("cannot make {}; check `log.directory`", self.root.display()))
+    }
+
+    /// Fails if `folder` is the wrong place for a node's files. A disk that has failed is no fault of the configuration: the node
+    /// runs without it, and `keel status` warns.
+    pub fn check_folder(folder: &Path) -> io::Result<()> {
+        let tried = Hung::default().guard(folder, |folder, _| Ok((try_to_write_in(folder), folder.is_dir())));
+        match tried {
+            Ok((Err(error), exists)) if !is_disk_failure(&error, exists) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Returns once the events are on the disk.
@@ -147,6 +163,16 @@ impl Files {
     /// For a run of the node that begins `now`.
     pub(super) fn expiry(&self, now: Time) -> Expiry {
         Expiry::new(self, now)
+    }
+}
+
+/// A file system turns read-only after an error. One on which the node has no folder may never have been anything else.
+fn is_disk_failure(error: &io::Error, has_folder: bool) -> bool {
+    match error.raw_os_error().map(Errno::from_raw) {
+        Some(Errno::EROFS) => has_folder,
+        Some(Errno::EIO | Errno::EUCLEAN | Errno::EBADMSG | Errno::EDQUOT) => true,
+        Some(Errno::ENODEV | Errno::ENXIO | Errno::ENOTCONN | Errno::ESTALE) => true,
+        _ => false,
     }
 }
 
@@ -220,4 +246,24 @@ fn append(path: &Path, lines: &[u8], age: Duration, progress: &Progress) -> io::
     }
     file.write_all(lines)?;
     file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block_log::fixtures::Scratch;
+
+    #[test]
+    fn only_a_wrong_folder_keeps_a_node_from_starting_and_no_failed_disk() {
+        let refuses =
+            |errno: Errno| [true, false].map(|has_folder| !is_disk_failure(&errno.into(), has_folder));
+        assert_eq!(
+            [Errno::EIO, Errno::EROFS, Errno::EACCES].map(refuses),
+            [[false; 2], [false, true], [true; 2]]
+        );
+        let folder = Scratch::new();
+        assert!(Files::check_folder(&folder.path().join("n0")).is_ok());
+        fs::create_dir(folder.path()).and_then(|()| fs::write(folder.path().join("file"), "")).unwrap();
+        assert!(Files::check_folder(&folder.path().join("file/n0")).is_err());
+    }
 }

@@ -62,6 +62,7 @@ struct Services<L> {
     log_disk: Option<LocalDisk>,
     log_mail: tokio::sync::mpsc::Sender<(Member, Vec<u8>)>,
     log_troubles: Troubles,
+    runs: runs::Tended,
     announcer: Option<Announcer>,
     floods: floods::Board,
     radius: Option<radius::Board>,
@@ -85,16 +86,18 @@ pub fn start_extension<L: Layout>(
         },
     );
     let (log, log_troubles) = (Files::of(&config), Troubles::default());
-    log.iter().try_for_each(Files::prepare)?;
+    // Two other nodes keep its events meanwhile, as they would have if the disk had failed a moment later.
+    log.iter().try_for_each(Files::prepare).unwrap_or_else(|error| tracing::warn!("{error:#}"));
     let mut log_disk =
         log.clone().map(|files| LocalDisk::new(files, config.log.keep_days, log_troubles.clone()));
     log_disk.iter_mut().for_each(|disk| disk.known_logs.set_cluster(&config.credentials()));
     let (reports, queues) = block_log::queues(&config, log.as_ref());
     let (courier, log_mail, inbox) = Courier::new(move |to, datagrams| node.send(to, datagrams));
     queues.start(&config, me, &host, log_disk.as_ref(), &log_troubles, (courier, inbox))?;
+    let runs = runs::Tended::default();
     for worker in (0..host.node.workers()).filter(|_| log.is_some()) {
         tokio::spawn(log_switch::run::<L>(host.node.clone(), worker));
-        tokio::spawn(runs::run::<L>(host.node.clone(), worker));
+        tokio::spawn(runs::run::<L>(host.node.clone(), worker, runs.clone()));
     }
     tokio::spawn(forwards::run::<L>(host.node.clone()));
     let its_host = host.clone();
@@ -113,6 +116,7 @@ pub fn start_extension<L: Layout>(
         log_disk,
         log_mail,
         log_troubles,
+        runs,
         announcer,
         floods,
         radius,
@@ -229,6 +233,7 @@ impl<L: Layout> Extension for Services<L> {
                 status::of(&shards, self.host.plan().max_subscribers(), self.log_troubles.list());
             status.troubles.extend(forwards::warnings::<L>(&self.host.node).await);
             if let Some((disk, flows)) = self.log_disk.as_ref().zip(self.reports.flow_store.as_ref()) {
+                status.records_to_convert += self.runs.count_due::<L>(&self.host.node).await?;
                 let owed = disk.arrears.count();
                 status.log_backlog += owed + flows.backlog();
                 let is_owing = owed > 0 || self.log_troubles.lacks_collector();

@@ -11,6 +11,7 @@ use keel_node::function::Requirements;
 use keel_node::wire::{RealmNumbers, Wire};
 
 use super::node_plan::NodePlan;
+use crate::block_log::Files;
 use crate::collector_tls::tls_config;
 
 const TAKES_REALMS: &str = "wire.inside.realms";
@@ -66,7 +67,7 @@ impl Requirements for NodePlan {
 
     fn check_machine(&self, node: &str) -> Vec<anyhow::Error> {
         let log = self.log.directory.iter().map(|directory| {
-            try_to_write_in(&directory.join(node)).with_context(|| {
+            Files::check_folder(&directory.join(node)).with_context(|| {
             format!(
                 "`log.directory` is {directory:?}; name a folder that the node's user can make and write to"
             )

@@ -116,3 +116,30 @@ fn prefixes_move_from_nftables_with_their_ports_and_are_named_through_a_kill_and
         "100.64.0.9 had",
     )
 }
+
+#[test]
+fn who_names_a_layouts_subscribers_as_soon_as_apply_has_ended() -> Result<()> {
+    let lab = TestLab::calm(3, &["log.directory=blocks", "log.backlog=10000"])?;
+    for steps in 1..=4 {
+        let list = |each: fn(u8) -> String| Vec::from_iter((0..steps).map(each)).join(", ");
+        let (prefixes, addresses) = (
+            list(|step| format!("'100.64.{step}.0/24'")),
+            list(|step| format!("'198.18.8.{}/29'", 8 * step)),
+        );
+        let layout =
+            "{inside='100.64.0.0/16', external='198.18.8.0-198.18.15.255', subscribers_per_address=32}";
+        let class = format!(
+            "subscribers.classes=[{{name='old', prefixes=[{prefixes}], pool='old', deterministic=[{layout}]}}]"
+        );
+        apply(
+            &lab,
+            &[&format!("nat.pools=[{{name='old', addresses=[{addresses}]}}]"), &class],
+            "--yes --rejudge",
+        )?;
+        let mut keel = lab.cluster().keel()?;
+        keel.args(["who", "--json", "--subscriber", &format!("100.64.{}.255", steps - 1)]);
+        let answer = crate::support::json_of(&lab.cluster().admin().enter(|| Ok(keel.output()?))?)?;
+        assert_eq!(answer["holders"][0]["address"], format!("198.18.8.{}", 8 * steps - 1), "{answer}");
+    }
+    Ok(())
+}

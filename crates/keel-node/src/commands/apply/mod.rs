@@ -295,7 +295,8 @@ impl Change {
             say!("{ended} flows were ended.");
             etcd.note_rejudged(version).await.with_context(|| config.etcd_unreachable())?;
         }
-        if adds_work {
+        // A log may have to say what the new policy has given to whom.
+        if adds_work || running.has_log() && client.summary().await.records_to_convert > 0 {
             capacity::wait_until_done(&client, new_copies).await.context(NOT_FINISHED)?;
             say!("The change is finished.");
         }
