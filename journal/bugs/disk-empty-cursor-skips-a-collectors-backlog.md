@@ -1,6 +1,6 @@
 # After a power loss, a further collector misses its whole backlog
 
-**Mended**, but for one history, which is open: a replaced disk has no cursor, so a collector that is down while both disks of an event are replaced in turn misses it, unless it is of the present hour.
+**Mended.**
 
 **Found by** an independent test of the log's disks and collectors. It got none of 600 blocks.
 
@@ -8,6 +8,8 @@
 
 **Fix.** It is written only when it has changed, and synced. One that cannot be read is waited for, and a damaged one begins at the disk's first hour.
 
-**Test.** `a_damaged_cursor_is_not_taken_for_that_of_a_new_collector`.
+A replaced disk has no cursor either, so a collector that was down while both disks of an event were replaced missed it. Such a disk now begins where the other nodes have got to, which is in [the chronicle](../0630-a-chronicle-beside-the-log.md). What is over a day old by then is named instead.
+
+**Test.** `a_damaged_cursor_is_not_taken_for_that_of_a_new_collector`, `a_new_disk_sends_what_the_others_have_yet_to_deliver_and_names_what_is_too_old_for_that`.
 
 **Cost.** Two syncs for each advance.

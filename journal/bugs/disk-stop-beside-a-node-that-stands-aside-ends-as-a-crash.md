@@ -1,6 +1,6 @@
 # With three copies, a stop beside a node that stands aside ends as a crash
 
-**Open.**
+**Mended.**
 
 **Found by** an independent test of the log's disks and collectors. Of four nodes with three copies, one freezes for 0.7 s in every 1.8 and stands aside. Another that is told to stop waits for a minute, and exits as if it had crashed. No flow is lost.
 
@@ -8,6 +8,8 @@
 
 **Tried.** The node that stands aside returned to the routes for the stop, as a drained one does. That passed in simulated time with a link that flapped gently. On real processes the stop still took 63 s: each freeze is an eviction, and the probation had grown to 16 s. It only brought an unwell node back into the routes, so it was undone.
 
-**Left to try.** Let a node that stops be dropped from an entry that keeps two complete holders in two zones. That changes rule 8, so it needs a model check.
+**Fix.** `Reconciler::lets_leavers_go`. If a node stands aside and too few others serve for all the copies, a backup that is stopping is dropped from an entry that keeps two sound, complete holders in two zones. Nothing chooses it again meanwhile. Rule 8 asks for two complete copies, so it stands as it was. The entry is the one that the failover wrote a minute later. The model has no node that stands aside, so it does not reach this.
 
-**Test.** `disk-stop-beside-a-node-that-stands-aside-ends-as-a-crash`, which is expected to fail.
+**Test.** `a_node_that_stops_is_let_go_although_the_only_place_for_its_third_copies_stands_aside`.
+
+**Cost.** The shards are on two copies a minute sooner.

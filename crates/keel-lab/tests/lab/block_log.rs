@@ -373,6 +373,29 @@ fn forget_waits_for_a_node_that_comes_back_at_any_point_of_the_command() -> Resu
 }
 
 #[test]
+fn a_period_that_the_collector_may_lack_is_named_until_the_command_in_the_warning_has_run() -> Result<()> {
+    let lab = TestLab::up(3, &["log.directory=blocks", &format!("log.collector={COLLECTOR}")])?;
+    let _collector = Collector::start(&lab)?;
+    lab.expect_no_warning()?;
+    lab.cluster().stop(2)?;
+    // As a connection leaves it that ends after more events than are sent again.
+    let (path, now_ms) =
+        (lab.cluster().site().path("blocks/n2/chronicle.json"), Timestamp::now().as_millisecond());
+    let mut facts: serde_json::Value = serde_json::from_slice(&std::fs::read(&path)?)?;
+    let gaps = serde_json::json!({"7": {"additions": 1, "lacking": [[now_ms - 9000, now_ms - 5000]], "deleted": []}});
+    facts["feeds"]["blocks"] = serde_json::json!({"gaps": gaps, "sent_ms": {}});
+    std::fs::write(&path, facts.to_string())?;
+    lab.cluster().restart(2)?;
+    lab.expect_warning("on n0, n1, n2, the collector may lack blocks from")?;
+    lab.keel(&["resend", "--from", &Timestamp::from_millisecond(now_ms - 7000)?.to_string()])?;
+    let status = format!("{:?}", lab.keel(&["status"]));
+    let command =
+        status.split_once("run `keel ").and_then(|(_, rest)| rest.split_once('`')).context(status.clone())?.0;
+    lab.keel(&Vec::from_iter(command.split(' ')))?;
+    lab.expect_no_warning()
+}
+
+#[test]
 fn resend_fails_for_nodes_that_were_forgotten_together_until_a_folder_is_copied() -> Result<()> {
     let collector = format!("log.collector={COLLECTOR}");
     let lab = TestLab::up(5, &["log.directory=blocks", &collector])?;
