@@ -43,19 +43,13 @@ impl Reconciler<'_> {
     }
 
     /// Whether these `holders` are enough for a shard, though a node that is about to stop could be one more. They are if two
-    /// of them will stay, in two zones, and the rest of the copies would need a node that stands aside. That may never be well
-    /// enough to be given them, so the other would only wait, and then go as if it had crashed.
+    /// of them will stay, and the cluster has no place for all the copies, so that it would wait in vain. A node that
+    /// is down may be back in a moment, but one that stands aside may never be well enough to be given any.
     pub(super) fn lets_leavers_go(&self, holders: &[Member]) -> bool {
-        let is_aside = |node: NodeId| self.detector.stands_aside(node);
-        let stays = |&node: &NodeId| self.members.duty(node) != Duty::Leave && !is_aside(node);
-        let nodes = || self.members.iter().map(|it| it.member.node);
-        let staying = || holders.iter().map(|it| it.node).filter(stays);
-        let Some(second) = staying().nth(1) else { return false };
-        let is_apart = |node| !self.members.share_zone(node, second);
-        nodes().any(is_aside)
-            && nodes().filter(|&node| !self.members.is_draining(node) && !is_aside(node)).count()
-                < self.settings.copies
-            && (staying().any(is_apart) || !nodes().any(is_apart))
+        let stays =
+            |&node: &NodeId| self.members.duty(node) != Duty::Leave && !self.detector.stands_aside(node);
+        let places = self.members.iter().map(|it| it.member.node).filter(stays);
+        holders.iter().map(|it| it.node).filter(stays).count() >= 2 && places.count() < self.settings.copies
     }
 
     /// Whether `new` leaves this node the owner, and gives an exposed shard a backup that makes it less so.
