@@ -23,4 +23,4 @@ Those were left out at first, which [withdrew a route in the upgrade](bugs/ops-u
 
 - Releasing a part of a prefix withdraws it, in favour of the parts that the operator wrote. A router must import those first. The manual says so.
 - Two prefixes that are rewritten as one stay announced beside it, for as long as their addresses are the cluster's.
-- A subscriber that leaves a class with `translate = false` keeps its route, since nothing says when its last untranslated flow has ended.
+- A subscriber that left a class with `translate = false` kept its route. [0650](0650-routes-of-untranslated-subscribers.md) ends that.

@@ -4,8 +4,8 @@
 
 **Cause.** [An earlier fix](ops-rebuild-after-a-split-pool-loses-forwards.md) always printed the founding pool, and without the number of shards.
 
-**Fix.** It is printed only if the file would found another, and then with the shards. The manual says to remove the table to shrink a pool that has been changed before. That refusal still does not name the table.
+**Fix.** It is printed only if the file would found another, and then with the shards. A pool that has been changed before cannot shrink with the table, so any refusal that would end without it now says to remove it.
 
-**Test.** `the_file_that_is_shown_of_an_unchanged_pool_founds_a_cluster_with_a_smaller_one` and `the_file_that_is_shown_of_a_split_pool_says_what_to_remove_for_more_shards`.
+**Test.** `the_file_that_is_shown_of_an_unchanged_pool_founds_a_cluster_with_a_smaller_one`, `the_file_that_is_shown_of_a_split_pool_says_what_to_remove_for_more_shards` and `the_file_that_is_shown_of_a_changed_pool_says_what_to_remove_for_a_smaller_one`.
 
 **Cost.** Nothing.

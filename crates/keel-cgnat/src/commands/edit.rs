@@ -12,7 +12,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
+use super::release::release_routes;
 use crate::config::Config;
+use crate::output::complain;
 
 /// The arguments of `keel edit`.
 #[derive(clap::Subcommand)]
@@ -50,6 +52,8 @@ pub trait ListEdit: Args {
     type Item: Serialize + DeserializeOwned;
     /// Its section and key.
     const LIST: [&str; 2];
+    /// Whether it can leave a route that no flow needs.
+    const ENDS_ROUTES: bool = false;
 
     /// For the policy's history.
     fn action(&self) -> String;
@@ -67,7 +71,14 @@ pub struct Editing<E: ListEdit> {
 
 impl<E: ListEdit> Editing<E> {
     pub(super) fn run(&self, config: &Config) -> Result<()> {
-        self.change.edit(config, &self.edit.action(), |sections| change_list(&self.edit, sections))
+        self.change.edit(config, &self.edit.action(), |sections| change_list(&self.edit, sections))?;
+        // The edit is in force, and the next will try again.
+        if E::ENDS_ROUTES
+            && let Err(error) = release_routes(&self.change, config)
+        {
+            complain(format!("warning: the routes of former members stay for now: {error:#}"));
+        }
+        Ok(())
     }
 }
 
@@ -167,6 +178,7 @@ pub struct Member<const IS_ADDED: bool> {
 impl<const IS_ADDED: bool> ListEdit for Member<IS_ADDED> {
     type Item = ClassSettings;
     const LIST: [&str; 2] = ["subscribers", "classes"];
+    const ENDS_ROUTES: bool = !IS_ADDED;
 
     fn action(&self) -> String {
         let (verb, preposition) = if IS_ADDED { ("add", "to") } else { ("remove", "from") };

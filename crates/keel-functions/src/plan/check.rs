@@ -27,6 +27,11 @@ impl SettingsError {
             [self.setting, self.problem, self.remedy].map(|it| it.replace(section, other));
         Self { setting, problem, remedy }
     }
+
+    /// The same with a further remedy.
+    pub(super) fn or(self, other: &str) -> Self {
+        Self { remedy: format!("{}; or, {other}", self.remedy), ..self }
+    }
 }
 
 pub(super) fn error(setting: &str, problem: impl Into<String>, remedy: impl Into<String>) -> SettingsError {

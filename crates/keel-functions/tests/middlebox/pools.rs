@@ -186,6 +186,28 @@ fn the_file_that_is_shown_of_a_split_pool_says_what_to_remove_for_more_shards() 
     assert!(error.contains("`nat.placement`") && error.contains("remove it"), "{error}");
 }
 
+#[test]
+fn the_file_that_is_shown_of_a_changed_pool_says_what_to_remove_for_a_smaller_one() {
+    let founded = Plan::new(settings("nat.pool = ['198.18.0.0/24']"), SHARDS).unwrap();
+    let others = "198.18.0.248/29";
+    for change in [
+        format!(
+            "nat.pool = ['198.18.0.0-198.18.0.247']\nnat.pools = [{{ name = 'b', addresses = ['{others}'] }}]"
+        ),
+        "nat.pool = ['198.18.0.0-198.18.0.247']".to_owned(),
+    ] {
+        let refusal = |pool: &str| {
+            let mut file = shown(&applied(&founded, settings(&change)));
+            file.nat.pool = vec![pool.parse().unwrap()];
+            Plan::new(file, SHARDS).unwrap_err().to_string()
+        };
+        let error = refusal("198.18.0.0/27");
+        assert!(error.contains("with no address") && error.contains("remove `nat.placement`"), "{error}");
+        let error = refusal("198.18.0.0/29");
+        assert!(!error.contains("nat.placement"), "that would not help: {error}");
+    }
+}
+
 fn is_rebuilt_after_each_change(placement: &str) {
     let pinning = |addresses| {
         small(addresses, &["10.1.0.0/24"]) + "subscribers.prefixes = ['100.64.0.0/10', '10.1.0.0/24']\n"

@@ -1,5 +1,7 @@
 //! What is announced to the outside routers, which may import only the prefixes that the operator wrote.
 
+use std::net::{IpAddr, Ipv4Addr};
+
 use keel_functions::{Plan, Policy};
 use keel_state::Format;
 
@@ -128,4 +130,52 @@ fn subscribers_that_are_not_translated_are_announced_for_as_long_as_they_are_sub
     let firewall = |prefixes: &str| format!("nat.enabled = false\nsubscribers.prefixes = [{prefixes}]");
     let plan = applied(&founded(&firewall("'203.0.113.0/25'")), &firewall("'203.0.113.0/24'"));
     assert_eq!(routes(&plan), "203.0.113.0/24 203.0.113.0/25");
+}
+
+const TWO_ENTRIES: &str = "subscribers.prefixes = ['100.64.0.0/10', '203.0.113.0/24', '10.0.0.0/8']\n";
+
+/// No two of the members adjoin.
+fn untranslated(members: std::ops::Range<u32>) -> String {
+    let members = Vec::from_iter(members.map(|n| Ipv4Addr::from_bits(0x6450_0000 + 2 * n).to_string()));
+    format!(
+        "{POOL}{TWO_ENTRIES}subscribers.classes = [{{ name = 'u', prefixes = {members:?}, translate = false }}]"
+    )
+}
+
+#[test]
+fn many_members_that_are_not_translated_are_announced_by_the_subscribers_prefix_around_them() {
+    let new = founded(&untranslated(0..15_000));
+    let upgraded = new.with_policy(&new.policy().clone().in_format(Format::of_runtime(16))).unwrap();
+    let changed = applied(&upgraded, &untranslated(7_000..16_000));
+    assert_eq!([&new, &upgraded, &changed].map(routes), ["100.64.0.0/10 198.18.0.0/24"; 3]);
+}
+
+#[test]
+fn members_that_come_and_go_keep_a_route_but_leave_no_pile_of_them() {
+    let mut plan = founded(&untranslated(0..2));
+    for first in 1..200 {
+        plan = applied(&plan, &untranslated(first..first + 2));
+        let routes = plan.outside_routes();
+        assert!(routes.len() <= 40, "{routes:?}");
+        for member in (0..first + 2).map(|n| IpAddr::from(Ipv4Addr::from_bits(0x6450_0000 + 2 * n))) {
+            assert!(routes.iter().any(|it| it.contains(&member)), "{member} is not in {routes:?}");
+        }
+    }
+}
+
+#[test]
+fn the_route_of_a_member_that_has_left_can_be_released_and_no_other() {
+    let plan = applied(&founded(&untranslated(0..2)), &untranslated(1..2));
+    let left = plan.routes_of_former_members();
+    assert_eq!(left, ["100.80.0.0/32".parse().unwrap()]);
+    let plan = plan.with_policy(&Policy::releasing(&plan, &[]).without_routes(&left)).unwrap();
+    assert_eq!(routes(&plan), "100.80.0.2/32 198.18.0.0/24");
+    assert!(!serde_json::to_string(plan.policy()).unwrap().contains("former_routes"));
+
+    // A router may have been told only of the form that a present member was announced in.
+    let many = applied(&plan, &untranslated(0..100));
+    let few = applied(&many, &untranslated(1..2));
+    assert_eq!([&many, &few].map(Plan::routes_of_former_members), [[]; 2]);
+    let none = applied(&few, &format!("{POOL}{TWO_ENTRIES}"));
+    assert_eq!(none.routes_of_former_members().len(), 2);
 }

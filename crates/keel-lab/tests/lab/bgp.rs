@@ -123,6 +123,32 @@ fn routes_return_to_frr_after_its_bfd_has_stalled() -> Result<()> {
 }
 
 #[test]
+fn a_former_members_route_goes_after_its_last_untranslated_flow() -> Result<()> {
+    let lab = TestLab::of(&Spec { bgp: Some(Routing::Bird), ipv6: true, calm: true, ..spec(3, &[])? })?;
+    let [busy, idle, stays] = [1, 3, 5].map(|host| subscriber(host, 5000).ip().to_string());
+    let expect = |members: &[&str]| {
+        let prefixes = members.iter().map(|it| (*it).to_owned()).chain([POOL.to_owned()]);
+        expect_routes(&lab, &Vec::from_iter(prefixes), &ALL)
+    };
+    let class = |members: &[&str]| {
+        format!("subscribers.classes=[{{name='u', translate=false, prefixes={members:?}}}]")
+    };
+    apply(&lab, &[&class(&[&busy, &idle, &stays])], "--yes")?;
+    expect(&[&busy, &idle, &stays])?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
+    for member in [&busy, &idle] {
+        lab.keel(&["edit", "remove-member", "--class", "u", "--subscriber", member, "--yes"])?;
+    }
+    expect(&[&busy, &stays])?;
+    flow.expect_alive()?;
+    lab.keel(&["flows", "kill", "--subscriber", &busy, "--yes"])?;
+    let translated = UdpFlow::open(&lab, subscriber(1, 5001), server(1, 71))?;
+    apply(&lab, &[&class(&[&stays])], "--yes")?;
+    expect(&[&stays])?;
+    translated.expect_alive()
+}
+
+#[test]
 fn a_router_that_turns_bfd_off_keeps_its_routes() -> Result<()> {
     let lab = TestLab::of(&Spec { bgp: Some(Routing::Frr), ipv6: true, ..spec(3, &[])? })?;
     let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;

@@ -24,7 +24,7 @@ mod versions;
 
 use std::io;
 
-pub use self::apply::{Apply, Change};
+pub use self::apply::{Apply, Change, wait_until_in_force};
 pub(crate) use self::apply::{finish_rejudge, trial};
 pub use self::audit_log::AuditLog;
 pub use self::check_config::CheckConfig;

@@ -15,6 +15,7 @@ use keel_etcd::{Contents, Etcd};
 
 use self::outset::{Damage, Outset};
 pub(crate) use self::store::finish_rejudge;
+pub use self::store::wait_until_in_force;
 use self::store::{Author, OVERTAKEN, Predecessor, following, roll_out};
 use super::consent::Consent;
 use super::{records, versions};
@@ -70,6 +71,23 @@ enum Wish<'a> {
 }
 
 impl Apply {
+    /// How it goes about a change.
+    pub fn change(&self) -> &Change {
+        &self.change
+    }
+
+    /// Runs the command.
+    pub fn run(&self, config: &Config) -> Result<()> {
+        let wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), config.load_another)?;
+        wanted.plan.check_new().context(UNCHANGED)?;
+        block_on(async {
+            let outset = Outset::find(config, &wanted, Damage::IsReplaced).await?;
+            self.change.make(config, outset, wanted, Wish::File { force: self.force }).await
+        })
+    }
+}
+
+impl Change {
     /// Stores one more version, for a change that no file asks for but that follows from the cluster's state. `next` makes it of the plan
     /// in force, and the history calls it `action`. Returns its number, if it changed anything.
     pub async fn follow_up(
@@ -94,10 +112,10 @@ impl Apply {
         }
         let changes = policy::changes(running.policy(), &step);
         changes.iter().for_each(|line| say!("{line}"));
-        if changes.is_empty() || self.change.consent.dry_run {
+        if changes.is_empty() || self.consent.dry_run {
             return Ok(None);
         }
-        self.change.consent.ask()?;
+        self.consent.ask()?;
         let mut old = Predecessor { text: stored, version: Some(version) };
         old.replace(&client, &etcd, config, Author::Command, &step, &base::carried_over(sources, version))
             .await?;
@@ -105,18 +123,6 @@ impl Apply {
         Ok(Some(step.version))
     }
 
-    /// Runs the command.
-    pub fn run(&self, config: &Config) -> Result<()> {
-        let wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), config.load_another)?;
-        wanted.plan.check_new().context(UNCHANGED)?;
-        block_on(async {
-            let outset = Outset::find(config, &wanted, Damage::IsReplaced).await?;
-            self.change.make(config, outset, wanted, Wish::File { force: self.force }).await
-        })
-    }
-}
-
-impl Change {
     /// Gives the cluster the policy of `wanted`.
     async fn make(&self, config: &Config, outset: Outset, mut wanted: Config, wish: Wish<'_>) -> Result<()> {
         let Outset { client, etcd, stored, spec, running, base, in_force, nodes_rest, must_replace, owed } =

@@ -98,8 +98,8 @@ pub(crate) async fn finish_rejudge(
     Ok(ended)
 }
 
-/// The same as [`roll_out`], for a command that has failed if another version follows at once.
-pub(super) async fn wait_until_in_force(client: &Client, version: u64) -> Result<()> {
+/// Returns once no flow opens by an earlier version. It fails if another version follows at once.
+pub async fn wait_until_in_force(client: &Client, version: u64) -> Result<()> {
     ensure!(!roll_out(client, version).await?.is_superseded(), OVERTAKEN);
     Ok(())
 }
