@@ -56,12 +56,22 @@ impl Member {
                 ("", Some(server)) => server.to_string(),
                 (name, _) => name.to_owned(),
             },
-            endpoint: member.client_urls().first().cloned(),
+            endpoint: member.client_urls().first().map(|url| self.endpoint_of_peer(url)),
             votes: !member.is_learner(),
             peer: End { id: member.id(), url: member.peer_urls().first().cloned().unwrap_or_default() },
         };
         let etcd_id = answer.header().map_or(0, |header| header.cluster_id());
         Ok((etcd_id, answer.members().iter().map(listed).collect()))
+    }
+
+    /// The members that Keel runs all have the same ports, and a router [reads](crate::serve_reader) at another than they advertise.
+    fn endpoint_of_peer(&self, advertised: &str) -> String {
+        match (self.membership, server_in(&self.endpoint), server_in(advertised)) {
+            (Membership::Managed, Some(own), Some(peer)) => {
+                self.endpoint.replacen(&own.to_string(), &peer.to_string(), 1)
+            }
+            _ => advertised.to_owned(),
+        }
     }
 }
 

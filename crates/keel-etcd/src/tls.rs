@@ -52,8 +52,13 @@ impl Tls {
     }
 }
 
+pub(crate) fn certificates(
+    file: &Path,
+) -> Result<Vec<CertificateDer<'static>>, rustls_pki_types::pem::Error> {
+    CertificateDer::pem_file_iter(file)?.collect()
+}
+
 pub(crate) fn configure(tls: Option<&Tls>) -> Result<ClientConfig, Box<dyn std::error::Error>> {
-    let certificates = |file| CertificateDer::pem_file_iter(file)?.collect::<Result<Vec<_>, _>>();
     let mut authorities = RootCertStore::empty();
     if let Some(tls) = tls {
         authorities.add_parsable_certificates(certificates(&tls.ca)?);

@@ -133,7 +133,8 @@ fn read(path: &Path) -> Option<Note> {
     serde_json::from_slice(&fs::read(path).ok()?).ok()
 }
 
-fn stamped_format(path: &Path) -> Option<Format> {
+/// The newest that the node has known to be in use.
+pub(crate) fn stamped_format(path: &Path) -> Option<Format> {
     serde_json::from_slice::<Stamp>(&fs::read(path).ok()?).ok()?.format
 }
 

@@ -27,7 +27,7 @@ const RESERVED_TABLES: [u32; 3] = [253, 254, 255];
 /// The arguments of `keel steer`.
 #[derive(clap::Args)]
 pub struct Steer {
-    /// etcd's members, as in a node's `cluster.etcd`.
+    /// etcd's members, as in a node's `cluster.etcd`. With a certificate from `keel certify --router`, give the port 2382.
     #[arg(long, required = true, value_name = "URL,...", value_delimiter = ',')]
     etcd: Vec<String>,
     /// The nodes' files have an `[etcd]`, so find and follow its members as they change.

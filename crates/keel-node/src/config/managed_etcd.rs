@@ -90,7 +90,7 @@ impl ManagedEtcd {
     }
 }
 
-/// The parts of a node's file that `keel etcd` goes by. A mistake in the rest must not keep etcd down, and it needs no key.
+/// The parts of a node's file that `keel etcd` goes by. A mistake in the rest must not keep etcd down, and it needs no cluster key.
 #[derive(Clone, Deserialize)]
 pub(crate) struct EtcdHost {
     pub node: Node,

@@ -14,6 +14,7 @@ use super::attempts::Attempts;
 use super::election::Election;
 use super::managed::ChangingPeers;
 use super::member::{Ending, Member};
+use super::seal::Seal;
 use super::wal::Position;
 use super::{disk, roll_call};
 
@@ -47,6 +48,8 @@ pub(super) struct Guard {
     pub urls: Vec<String>,
     pub membership: Membership,
     pub tls: Option<Tls>,
+    /// The peers of an etcd that Keel does not run may have certificates that only etcd can check.
+    pub seal: Option<Seal>,
 }
 
 /// What a guard carries from one roll call to the next.
@@ -109,7 +112,7 @@ impl Guard {
             error!("the guard counts this member's disk as lost, since etcd keeps failing to start from it");
         }
         let (me, told) = watch::channel(found);
-        tokio::spawn(roll_call::answer(listener, told));
+        tokio::spawn(roll_call::answer(listener, told, self.seal.clone()));
 
         let (began, mut complaint) = (Instant::now(), String::new());
         let mut examined_at = began;
@@ -170,7 +173,7 @@ impl Guard {
             wait.is_vouched_for &= !changing.has_heir();
         }
         let member = &self.member;
-        wait.roll = roll_call::take(&member.peers, member.place, myself).await;
+        wait.roll = roll_call::take(&member.peers, member.place, myself, &self.seal).await;
         wait.excuses.apply(&mut wait.roll);
         let mut roll = wait.roll.clone();
         if let Some(changing) = &mut changing {

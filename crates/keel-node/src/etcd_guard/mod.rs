@@ -22,6 +22,7 @@ mod member;
 mod records;
 mod roll_call;
 mod run_etcd;
+mod seal;
 mod wal;
 
 use std::path::Path;
@@ -57,7 +58,7 @@ impl GuardEtcd {
         let tls = self.etcd_tls.load(EtcdTls::FLAGS, &self.etcd, Path::new(""))?;
         let member = Member::new(&self.command, |name| std::env::var(name).ok())?;
         start_logging();
-        let mut guard = Guard { member, urls: self.etcd, membership: Membership::Fixed, tls };
+        let mut guard = Guard { member, urls: self.etcd, membership: Membership::Fixed, tls, seal: None };
         let start = block_on(guard.wait(None))?;
         guard.member.exec(guard.prepare(start)?)
     }

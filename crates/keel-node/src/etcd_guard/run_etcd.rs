@@ -12,6 +12,7 @@ use keel_etcd::{Membership, Tls};
 use super::guard::{Guard, start_logging};
 use super::managed::{ChangingPeers, attendant, supervisor};
 use super::member::Member;
+use super::seal::Seal;
 use crate::config::{EtcdHost, EtcdPort};
 use crate::process::block_on;
 
@@ -73,6 +74,7 @@ impl RunEtcd {
             urls: host.cluster.etcd.clone(),
             membership: Membership::Managed,
             tls: host.tls.clone(),
+            seal: Seal::of(&host),
         };
         let slack = LONGEST_SLACK_NS.min(host.etcd.heartbeat_ms * 1_000_000 / SLACKS_IN_HEARTBEAT);
         let mut peers = ChangingPeers::new(host)?;

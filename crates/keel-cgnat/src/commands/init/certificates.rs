@@ -36,7 +36,7 @@ pub(super) fn make_all(folder: &Path, servers: &[(String, Ipv4Addr)]) -> Result<
         (folder.join(AUTHORITY_FILE), authority().self_signed(&key)?.pem(), 0o644),
         (folder.join(AUTHORITY_KEY_FILE), key.serialize_pem(), 0o600),
     ];
-    own.into_iter().map(Ok).chain(servers.iter().map(|server| issue(folder, server, &key))).collect()
+    own.into_iter().map(Ok).chain(servers.iter().map(|server| issue(folder, server, false, &key))).collect()
 }
 
 fn named(name: &str) -> CertificateParams {
@@ -52,13 +52,20 @@ fn authority() -> CertificateParams {
     authority
 }
 
-/// It serves the node as a client, and its member towards both clients and peers.
-fn issue(folder: &Path, (name, address): &(String, Ipv4Addr), authority_key: &KeyPair) -> Result<NewFile> {
+/// A node's serves it as a client, and its member towards both clients and peers. A router's serves only to read by way of an attendant.
+fn issue(
+    folder: &Path,
+    (name, address): &(String, Ipv4Addr),
+    is_router: bool,
+    authority_key: &KeyPair,
+) -> Result<NewFile> {
     let (mut subject, key) = (named(name), KeyPair::generate()?);
     subject.subject_alt_names = vec![SanType::IpAddress((*address).into())];
     subject.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-    subject.extended_key_usages =
-        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    subject.extended_key_usages = match is_router {
+        true => vec![ExtendedKeyUsagePurpose::Other(keel_etcd::ROUTER_PURPOSE.to_vec())],
+        false => vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth],
+    };
     let certificate = subject.signed_by(&key, &Issuer::new(authority(), authority_key))?;
     Ok((folder.join(file_of(name)), certificate.pem() + &key.serialize_pem(), 0o600))
 }
@@ -68,9 +75,12 @@ fn issue(folder: &Path, (name, address): &(String, Ipv4Addr), authority_key: &Ke
 pub struct Certify {
     /// The folder that `keel init` wrote, with `etcd-ca.key`. NAME.pem is written there.
     pub(super) folder: PathBuf,
-    /// The new node, or a router that runs `keel steer`, with its address on the network between the nodes.
+    /// The new node or router, with its address on the network between the nodes.
     #[arg(value_name = "NAME=ADDRESS", value_parser = server)]
     pub(super) server: (String, Ipv4Addr),
+    /// It is for `keel steer`, and can only read etcd, at the port 2382. A node's certificate can change the policy.
+    #[arg(long)]
+    pub(super) router: bool,
 }
 
 impl Certify {
@@ -85,9 +95,16 @@ impl Certify {
         let key = read().with_context(|| {
             format!("cannot use {}; name the folder that `keel init` wrote", key_file.display())
         })?;
-        let file = issue(&self.folder, &self.server, &key)?;
+        let file = issue(&self.folder, &self.server, self.router, &key)?;
         new_file::write(&file)?;
-        say!("Install {} on {name}, for the user keel alone, beside {AUTHORITY_FILE}.", file.0.display());
+        let (user, note) = match self.router {
+            true => ("root", "Give `keel steer` etcd's servers with the port 2382."),
+            false => ("keel", "It can change the policy, so add --router for a router's."),
+        };
+        say!(
+            "Install {} on {name}, for the user {user} alone, beside {AUTHORITY_FILE}. {note}",
+            file.0.display()
+        );
         Ok(())
     }
 }

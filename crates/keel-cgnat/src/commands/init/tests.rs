@@ -74,8 +74,10 @@ fn etcd_is_run_by_keel_with_tls_unless_the_flags_say_otherwise() {
         let init = init("etcd", &format!("{COMMON} {VXLAN} {flag}"));
         init.write().unwrap();
         let config = Config::load(&init.folder.join("b.toml")).unwrap();
-        let certify =
-            || Certify { folder: init.folder.clone(), server: ("d".into(), [10, 0, 0, 4].into()) }.run();
+        let certify = || {
+            Certify { folder: init.folder.clone(), server: ("d".into(), [10, 0, 0, 4].into()), router: false }
+                .run()
+        };
         let certified = [certify().is_ok(), certify().is_ok()];
         let mode = |file| Some(init.folder.join(file).metadata().ok()?.permissions().mode() & 0o777);
         let modes = ["b.pem", "d.pem", AUTHORITY_KEY_FILE].map(mode);

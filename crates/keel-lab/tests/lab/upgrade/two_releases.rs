@@ -12,6 +12,7 @@ use keel_lab::{Cluster, Spec};
 use nix::sys::signal::Signal;
 
 use super::{FORMAT, expect_refusal, expect_stage};
+use crate::etcd_members::expect_members;
 use crate::load_balancer;
 use crate::support::machine::StallWatch;
 use crate::support::promises::{expect_promises_kept, expect_service};
@@ -106,6 +107,34 @@ fn expect_stays_out(lab: &TestLab, node: usize, program: &Path, why: &str) -> Re
         ensure!(lab.cluster().node_daemon(node).pid().is_none(), "it runs");
         Ok(())
     })
+}
+
+/// The last release's guards answer only in the clear.
+#[test]
+fn guards_of_both_releases_start_and_change_an_etcd_with_tls_together() -> Result<()> {
+    let [old, new] = Upgrade::FromLast.programs("keel")?;
+    let lab = TestLab::exactly(&Spec { keel: old, etcd_tls: true, ..spec(4, &["etcd.remove_after_s=5"])? })?;
+    let (cluster, flow) = (lab.cluster(), UdpFlow::open(&lab, subscriber(1, 1), server(1, 70))?);
+    let restart_etcd = || {
+        (0..4).try_for_each(|node| cluster.kill_etcd(node))?;
+        (0..4).try_for_each(|node| cluster.start_etcd(node))?;
+        wait::until("etcd to take a write", || cluster.put_in_etcd("latest", b""))?;
+        expect_members(&lab, &[0, 1, 2])
+    };
+    for node in [0, 1] {
+        restart_with(&lab, node, &new)?;
+        expect_members(&lab, &[0, 1, 2])?;
+        restart_etcd()?;
+    }
+    // The spare is old, and so is the member that it stands in for.
+    cluster.kill_etcd(2)?;
+    expect_members(&lab, &[0, 1, 3])?;
+    cluster.start_etcd(2)?;
+    expect_members(&lab, &[0, 1, 2])?;
+    [2, 3].into_iter().try_for_each(|node| restart_with(&lab, node, &new))?;
+    finish(&lab, &new)?;
+    restart_etcd()?;
+    flow.expect_alive()
 }
 
 fn a_cluster_is_upgraded_under_load_through_a_kill_and_a_rollback(upgrade: Upgrade) -> Result<()> {

@@ -48,7 +48,7 @@ pub async fn run(config: &Path, member: u32) -> Result<()> {
     let etcd = LocalMember::new(&endpoint, host.tls.as_ref(), &host.cluster.name).await?;
     let attendant = Arc::new(Attendant { host, config: config.to_owned(), etcd, seen: Mutex::default() });
     let answering = attendant.clone();
-    tokio::spawn(report::serve(listener, move || {
+    tokio::spawn(report::serve(listener, attendant.host.clone(), move || {
         let attendant = answering.clone();
         async move { attendant.report().await }
     }));

@@ -81,7 +81,7 @@ impl ChangingPeers {
 
         let (own, host) = (self.own.subscribe(), self.host.clone());
         let listener = tokio::net::TcpListener::from_std(self.listener.try_clone()?)?;
-        tokio::spawn(report::serve(listener, move || {
+        tokio::spawn(report::serve(listener, self.host.clone(), move || {
             let report = own.borrow().clone();
             std::future::ready(Some(report.with_notes(&host)))
         }));

@@ -5,20 +5,23 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
+use keel_etcd::{Caller, serve_reader};
 use keel_roster::{Disk, Rosters};
 use keel_state::{Member, Since};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::super::seal::{Answer, Seal, read_answer};
 use super::word::Word;
 use crate::config::{EtcdHost, EtcdPort};
 use crate::last_run::{self, Seen};
 
-const LONGEST_REPORT: u64 = 16 << 10;
 const PATIENCE: Duration = Duration::from_millis(500);
+/// A caller that says nothing for this long wants the report in the clear.
+const TIME_TO_GREET: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Report {
@@ -115,7 +118,7 @@ pub(super) struct Reports {
 
 pub(super) async fn ask(host: &EtcdHost, servers: impl IntoIterator<Item = Ipv4Addr>) -> Reports {
     let ask = |server| {
-        let call = timeout(PATIENCE, call(EtcdPort::Guards.on(server, &host.cluster)));
+        let call = timeout(PATIENCE, call(EtcdPort::Guards.on(server, &host.cluster), Seal::of(host)));
         async move { (server, call.await) }
     };
     let mut reports = Reports::default();
@@ -131,30 +134,55 @@ pub(super) async fn ask(host: &EtcdHost, servers: impl IntoIterator<Item = Ipv4A
 
 /// Whether an attendant, or a guard, answers there.
 pub(crate) async fn is_attended(address: SocketAddrV4) -> bool {
-    matches!(timeout(PATIENCE, call(address)).await, Ok(Ok(_)))
+    matches!(timeout(PATIENCE, call(address, None)).await, Ok(Ok(_)))
 }
 
-async fn call(address: SocketAddrV4) -> std::io::Result<Report> {
-    let mut json = Vec::new();
-    TcpStream::connect(address).await?.take(LONGEST_REPORT).read_to_end(&mut json).await?;
+async fn call(address: SocketAddrV4, seal: Option<Seal>) -> std::io::Result<Report> {
+    let sealed = match seal {
+        Some(seal) => seal.call(address).await?,
+        None => Answer::Unsealed,
+    };
+    let json = match sealed {
+        Answer::Guard(json) => json,
+        Answer::Etcd => Vec::new(),
+        Answer::Unsealed => read_answer(TcpStream::connect(address).await?).await,
+    };
     Ok(serde_json::from_slice(&json)?)
 }
 
-/// Tells whoever connects, and reads nothing.
-pub(super) async fn serve<Making>(listener: TcpListener, make: impl Fn() -> Making)
+/// Tells whoever connects, since a report is no secret. With TLS it also passes routers' reads on to the server's member.
+pub(super) async fn serve<Making>(listener: TcpListener, host: EtcdHost, make: impl Fn() -> Making)
 where
     Making: Future<Output = Option<Report>> + Send + 'static,
 {
+    let member = EtcdPort::Clients.on(host.node.address, &host.cluster);
     loop {
-        let Ok((mut stream, _)) = listener.accept().await else {
+        let Ok((stream, _)) = listener.accept().await else {
             sleep(PATIENCE).await;
             continue;
         };
-        let report = make();
-        tokio::spawn(timeout(PATIENCE, async move {
-            stream.write_all(&serde_json::to_vec(&report.await?).ok()?).await.ok()
-        }));
+        let (report, tls) = (tokio::spawn(timeout(PATIENCE, make())), host.tls.clone());
+        tokio::spawn(async move {
+            let report = async { report.await.ok()?.ok()? };
+            let greets = async || timeout(TIME_TO_GREET, stream.peek(&mut [0])).await.is_ok();
+            let tls = match tls {
+                Some(tls) if greets().await => tls,
+                _ => return tell(stream, report.await?).await,
+            };
+            match timeout(PATIENCE, tls.accept(stream, true)).await.ok()?? {
+                Caller::Guard(stream) => tell(stream, report.await?).await,
+                Caller::Reader(stream) => serve_reader(stream, member, &tls).await,
+            }
+        });
     }
+}
+
+async fn tell(mut stream: impl AsyncWrite + Unpin, report: Report) -> Option<()> {
+    let telling = async {
+        stream.write_all(&serde_json::to_vec(&report)?).await?;
+        stream.shutdown().await
+    };
+    timeout(PATIENCE, telling).await.ok()?.ok()
 }
 
 #[cfg(test)]
