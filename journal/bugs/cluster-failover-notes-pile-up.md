@@ -1,5 +1,7 @@
 # cluster-failover-notes-pile-up
 
+**Mended.**
+
 ## How it showed
 With 100,000 to 400,000 past failovers, no node could start and no shard could move.
 
@@ -20,6 +22,10 @@ The layout in etcd changed, and old notes are not counted. Each member is watche
 ## Independent check
 The code was read against this account, and its test was run again, as was the case. Nothing was found. No other way to the bug was tried.
 
-## Open again, for keys that no release writes
-The count takes one key for each node, as before. But a node still reads its whole prefix in one request, so a pile that older builds left stops it, and so would any other. [The leads](leads-etcd.md) say why they are not skipped again.
-The expected failure is `etcd-pile-of-stray-keys`. In one run, a node had not joined after 30 s, nor 15 s after the keys were deleted. It joined once etcd was compacted too.
+## Again, for keys that no release writes
+A node still read its whole prefix in one request, so a pile that older builds left stopped it, and so would any other. In one run, a node had not joined after 30 s.
+
+That request now has a limit of 5,000 keys. If there are more, Keel's own nine ranges are read at the same revision. A stray key among few is thus still named, and the usual read is still one round trip.
+[A transaction](leads-etcd.md) was not used, since a full etcd refuses it. etcd still counts the pile for each whole read, so several million keys, or a pile among the numbered keys themselves, would be too slow.
+
+The test is `etcd_damaged::a_pile_of_stray_keys_is_read_around`.

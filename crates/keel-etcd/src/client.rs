@@ -16,6 +16,8 @@ const ELECTION: Duration = Duration::from_millis(1500);
 pub(crate) const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 /// A whole map of thousands of shards comes in one answer.
 const LARGEST_ANSWER: usize = 256 << 20;
+/// More than most clusters have. A pile of others' keys must not keep a read from ending in time.
+const MOST_KEYS_AT_ONCE: i64 = 5000;
 
 /// One cluster's part of an etcd.
 #[derive(Clone)]
@@ -224,16 +226,36 @@ async fn read_with(client: &Client, layout: &Layout, options: GetOptions) -> Res
     Ok((Contents { etcd_id, read_at: revision, ..layout.decode(&pairs)? }, revision))
 }
 
-/// Every key of the cluster in order, whatever its format, then etcd's cluster id and the revision.
+/// Every key of the cluster in order, whatever its format, then etcd's cluster id and the revision. Of very many, it leaves out
+/// those that cannot be Keel's.
 pub(crate) async fn read_pairs(
     client: &Client,
     layout: &Layout,
     options: GetOptions,
 ) -> Result<(Vec<KeyValue>, u64, i64), Error> {
     let mut client = client.kv_client().max_decoding_message_size(LARGEST_ANSWER);
-    let mut answer = client.get(layout.prefix(), Some(options.with_prefix())).await?;
+    let mut answer =
+        client.get(layout.prefix(), Some(options.with_prefix().with_limit(MOST_KEYS_AT_ONCE))).await?;
     let (etcd_id, revision) = answer.header().map_or((0, 0), |it| (it.cluster_id(), it.revision()));
-    Ok((answer.take_kvs(), etcd_id, revision))
+    if !answer.more() {
+        return Ok((answer.take_kvs(), etcd_id, revision));
+    }
+    // One transaction would do, but an etcd that is full refuses even one that only reads.
+    let read_range = |[first, end]: [String; 2]| {
+        let options = GetOptions::new().with_range(end).with_revision(revision).with_serializable();
+        let mut client = client.clone();
+        async move { client.get(first, Some(options)).await }
+    };
+    let mut pairs = Vec::new();
+    for answer in layout.own_ranges().map(read_range).collect::<JoinSet<_>>().join_all().await {
+        let mut answer = answer?;
+        if answer.header().is_none_or(|it| it.cluster_id() != etcd_id) {
+            return Err(Error::Refused("another etcd has taken the member's place".to_owned()));
+        }
+        pairs.extend(answer.take_kvs());
+    }
+    pairs.sort_by(|one, other| one.key().cmp(other.key()));
+    Ok((pairs, etcd_id, revision))
 }
 
 /// All that a transaction has read.

@@ -165,3 +165,30 @@ fn a_number_that_only_a_silent_node_has_is_not_used_again_however_the_policy_was
     assert!(said.contains("Version 30005 is in force"), "{said}");
     Ok(())
 }
+
+#[test]
+fn a_pile_of_stray_keys_is_read_around() -> Result<()> {
+    let lab = TestLab::calm(3, &[])?;
+    let config = keel::config::Config::load(&lab.cluster().config_file(0))?;
+    crate::etcd_members::apply_another_policy(&lab)?;
+    lab.wait_until_settled()?;
+    let [before, after] = lab.cluster().admin().enter(|| {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let (etcd, mut client) =
+                (config.etcd().await?, etcd_client::Client::connect(["192.0.2.10:2379"], None).await?);
+            let before = etcd.read().await?;
+            // Most sort before Keel's own, and the last would each be named as unreadable.
+            for (batch, kind) in (0..60).map(|it| (it, if it < 50 { "a" } else { "failovers" })) {
+                let put = |at| etcd_client::TxnOp::put(format!("/keel/keel/{kind}/{batch}-{at}"), "", None);
+                client.txn(etcd_client::Txn::new().and_then(Vec::from_iter((0..125).map(put)))).await?;
+            }
+            Ok([before, etcd.read().await?])
+        })
+    })?;
+    assert!(after.is_confirmed() && after.unreadable.is_empty(), "{} cannot be read", after.unreadable.len());
+    let [before, after] = [before, after].map(|it| {
+        (it.spec, it.policy, it.applied, it.sources, it.formats, it.registrations.len(), it.entries.len())
+    });
+    assert_eq!(before, after);
+    Ok(())
+}
