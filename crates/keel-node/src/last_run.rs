@@ -156,6 +156,11 @@ pub(crate) fn seen(path: &Path) -> Option<Seen> {
     read(path).map(|Note { etcd_id, revision, .. }| Seen { etcd_id, revision })
 }
 
+/// This node's last run, by its own disk. Ask before [`keep_noting`].
+pub(crate) fn run(node: &Node) -> Option<Member> {
+    read(&node.last_run_file).map(|note| note.run)
+}
+
 /// The longest that a port of this node's last run may have to rest. Ask before [`keep_noting`].
 pub(crate) fn rest(node: &Node) -> Duration {
     Duration::from_millis(read(&node.last_run_file).map_or(0, |note| note.rest_ms))

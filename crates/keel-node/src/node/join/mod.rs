@@ -143,7 +143,7 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
         let unused = || (0..).map(NodeId).find(|&id| others.iter().all(|other| other.member.node != id));
         let node =
             old.map(|old| old.member.node).or_else(unused).context("the cluster has too many nodes")?;
-        let member = Member { node, incarnation: next_incarnation(old) };
+        let member = Member { node, incarnation: next_incarnation(old, last_run::run(&config.node)) };
         let stays_drained = old.is_some_and(|old| old.duty == Duty::Drain && !old.gone);
         let me = Registration {
             release: crate::release::release(),
@@ -241,11 +241,18 @@ async fn ask_witnesses(config: &Config, stored: &Contents, most: usize) -> Recal
 }
 
 /// The calendar's seconds above random bits. It must grow even if etcd has forgotten `old`, hence the calendar,
-/// and even if the calendar is set back, hence `old`. Keys are derived from it, so if both fail it must at least
-/// not repeat.
-fn next_incarnation(old: Option<&Registration>) -> u64 {
+/// and even if the calendar is set back, hence `old` and the run that is `noted` on the disk. Keys are derived from it,
+/// so if all fail it must at least not repeat.
+fn next_incarnation(old: Option<&Registration>, noted: Option<Member>) -> u64 {
     let calendar = calendar_ms() / 1000;
-    let after_old = old.map_or(0, |old| old.member.incarnation >> u32::BITS) + 1;
+    let after_old = old
+        .map(|old| old.member)
+        .into_iter()
+        .chain(noted)
+        .map(|run| run.incarnation >> u32::BITS)
+        .max()
+        .unwrap_or(0)
+        + 1;
     calendar.max(after_old) << u32::BITS | u64::from(rand::random::<u32>())
 }
 
@@ -283,17 +290,19 @@ mod tests {
 
     #[test]
     fn an_incarnation_grows_when_etcd_or_the_calendar_goes_back() {
-        let (now, minute) = (next_incarnation(None), 60 << u32::BITS);
+        let (now, minute) = (next_incarnation(None, None), 60 << u32::BITS);
         let (in_snapshot, forgotten) = (now - 2 * minute, now - minute);
-        assert!(next_incarnation(Some(&run(in_snapshot))) > forgotten);
-        assert!(next_incarnation(Some(&run(now + minute))) > now + minute);
+        assert!(next_incarnation(Some(&run(in_snapshot)), None) > forgotten);
+        assert!(next_incarnation(Some(&run(now + minute)), None) > now + minute);
     }
 
     #[test]
-    #[should_panic = "the others ignore it"]
-    fn open_bug_an_incarnation_grows_when_both_etcd_and_the_calendar_go_back() {
-        let (now, minute) = (next_incarnation(None), 60 << u32::BITS);
+    fn an_incarnation_grows_when_both_etcd_and_the_calendar_go_back() {
+        let (now, minute) = (next_incarnation(None, None), 60 << u32::BITS);
         let (in_snapshot, forgotten) = (now - minute, now + minute);
-        assert!(next_incarnation(Some(&run(in_snapshot))) > forgotten, "the others ignore it");
+        assert!(
+            next_incarnation(Some(&run(in_snapshot)), Some(run(forgotten).member)) > forgotten,
+            "the others ignore it"
+        );
     }
 }
