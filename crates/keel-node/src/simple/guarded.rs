@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use keel_packet::ip;
 use keel_state::{
-    BurstFunction, ClassifiedBy, Exit, Fate, NetworkFunction, Record, ShardId, Side, Slot, Timeout,
+    BurstFunction, ClassifiedBy, Exit, Fate, NetworkFunction, Record, ShardId, Side, Slot, Splice, Timeout,
 };
 
 use super::function::{Function, State};
@@ -19,6 +19,8 @@ pub(super) struct Guarded<F> {
     required_policy: u64,
     format: keel_state::Format,
     infrastructure: BTreeSet<IpAddr>,
+    /// That of the packet which has just passed.
+    splice: Option<Splice>,
     dropped_for_policy: u64,
     dropped_for_infrastructure: u64,
 }
@@ -54,6 +56,7 @@ impl<F: Function> Service for Guarded<F> {
             required_policy: 0,
             format: plan.formats().oldest,
             infrastructure: BTreeSet::new(),
+            splice: None,
             dropped_for_policy: 0,
             dropped_for_infrastructure: 0,
         }
@@ -131,7 +134,10 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         } else {
             let fate =
                 self.transact(state, |function, state| function.process(state, parsed, found, packet))?;
-            if fate == Fate::Taken || !self.is_infrastructure(packet) {
+            let splice = self.function.take_splice().filter(|_| fate != Fate::Taken);
+            let spliced = splice.map(|it| it.applied_to(packet));
+            if fate == Fate::Taken || !self.is_infrastructure(spliced.as_deref().unwrap_or(packet)) {
+                self.splice = splice;
                 return Ok(fate);
             }
             self.dropped_for_infrastructure += 1;
@@ -140,8 +146,8 @@ impl<F: Function> NetworkFunction for Guarded<F> {
     }
 
     #[inline]
-    fn take_splice(&mut self) -> Option<keel_state::Splice> {
-        self.function.take_splice()
+    fn take_splice(&mut self) -> Option<Splice> {
+        self.splice.take()
     }
 
     /// The guard takes packets too, and counts them together with what it has kept the function from emitting.
@@ -190,4 +196,5 @@ impl<F: Function> NetworkFunction for Guarded<F> {
     }
 }
 
+/// A fast path of the function's own is never taken, since it would pass the guard.
 impl<F: Function> BurstFunction for Guarded<F> {}

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use etherparse::PacketBuilder;
 use keel_state::testing::{Pair, Refused};
-use keel_state::{BurstFunction, Classified, Exit, Fate, Key, NetworkFunction, ShardId, Side, Slot, Timeout};
+use keel_state::{
+    BurstFunction, Classified, Exit, Fate, Key, NetworkFunction, ShardId, Side, Slot, Splice, Timeout,
+};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
@@ -40,33 +42,43 @@ impl Function for Counting {
 }
 
 /// A function that takes its timeout from its settings, unchecked. It sends each packet to a node, and emits it as it was and as it is.
-struct Careless(Duration);
+/// From outside, it puts a header for a node in place of the first, if the packet is for `HOST`, and otherwise one for `HOST`.
+struct Careless(Duration, Option<Splice>);
 
 impl NetworkFunction for Careless {
     type Record = Count;
     type Derived = ();
-    type Parsed = ();
+    type Parsed = Side;
     type Drop = Refused;
 
     fn steer(&self, _: Side, _: &[u8]) -> Result<ShardId, Refused> {
         Ok(ShardId(0))
     }
 
-    fn classify(&self, _: Side, _: &[u8]) -> Result<Classified<()>, Refused> {
-        Ok(Classified { index: 0, key: Key(0), parsed: () })
+    fn classify(&self, side: Side, _: &[u8]) -> Result<Classified<Side>, Refused> {
+        Ok(Classified { index: 0, key: Key(0), parsed: side })
     }
 
     fn process(
         &mut self,
         state: &mut State<'_, Self>,
-        (): &(),
+        side: &Side,
         _: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, Refused> {
+        if *side == Side::Outside {
+            let to = if packet[DESTINATION] == HOST { NODE } else { HOST };
+            self.1 = Some(Splice::new::<20>(20, datagram(SERVER, to)[..20].try_into().unwrap()));
+            return Ok(Fate::Leaves(Side::Inside));
+        }
         state.emit(Exit::Wire(Side::Outside), packet);
         packet[DESTINATION].copy_from_slice(&NODE);
         state.emit(Exit::Wire(Side::Outside), packet);
         Ok(Fate::Leaves(Side::Outside))
+    }
+
+    fn take_splice(&mut self) -> Option<Splice> {
+        self.1.take()
     }
 
     fn longest_idle_timeout(&self) -> Option<Timeout> {
@@ -82,7 +94,7 @@ impl Function for Careless {
     type Settings = Settings;
 
     fn new(settings: &Settings, _: NonZeroU16) -> Result<Self, String> {
-        Ok(Self(Duration::from_secs(settings.most.into())))
+        Ok(Self(Duration::from_secs(settings.most.into()), None))
     }
 }
 
@@ -190,6 +202,8 @@ fn nor_does_what_a_function_rewrites_or_emits() {
     let (mut pair, packet) = (Pair::new(1, function, table), datagram(HOST, SERVER));
     assert_eq!(pair.send(Side::Inside, &packet), [(Side::Outside, packet)]);
     assert!(Guarded::counters(pair.owner().function()).contains(&("drop_infrastructure", 2)));
+    assert_eq!(pair.send(Side::Outside, &datagram(SERVER, HOST)), [], "a header was spliced in");
+    assert_eq!(pair.send(Side::Outside, &datagram(SERVER, SERVER)), [(Side::Inside, datagram(SERVER, HOST))]);
 }
 
 #[test]
