@@ -193,11 +193,17 @@ impl<const IS_ADDED: bool> ListEdit for Member<IS_ADDED> {
         };
         let has = |list: &[IpNet]| list.iter().any(|it| it.contains(subscriber));
         if IS_ADDED {
+            if prefixes == except {
+                (*prefixes, *except) = Default::default();
+            }
             *except = except.iter().flat_map(|&it| without(it, *subscriber)).collect();
             if !has(prefixes) {
                 prefixes.retain(|it| !subscriber.contains(it));
                 prefixes.push(*subscriber);
             }
+        } else if prefixes.iter().all(|it| subscriber.contains(it)) {
+            // A class must list a prefix, so the last stays as an exception.
+            except.clone_from(prefixes);
         } else if !has(except) {
             prefixes.retain(|it| !subscriber.contains(it));
             except.retain(|it| !subscriber.contains(it));
@@ -287,6 +293,20 @@ mod tests {
             let text = |list: &[IpNet]| Vec::from_iter(list.iter().map(IpNet::to_string)).join(" ");
             assert_eq!([text(&after.prefixes), text(&after.except)], [prefixes, except], "{subscriber}");
         }
+    }
+
+    #[test]
+    fn a_class_outlasts_its_last_member() {
+        let lists = |classes: &Value| [&classes[0]["prefixes"], &classes[0]["except"]].map(Value::to_string);
+        let (class, [last, next]) =
+            ("a".to_owned(), ["10.0.0.1", "10.0.0.9"].map(|it| parse_any_prefix(it).unwrap()));
+        let before = "subscribers.classes = [{ name = 'a', prefixes = ['10.0.0.1'] }]";
+        let emptied = edited(&Member::<false> { class: class.clone(), subscriber: last }, before);
+        assert_eq!(lists(&emptied), [r#"["10.0.0.1/32"]"#; 2]);
+        let refilled =
+            edited(&Member::<true> { class, subscriber: next }, &format!("subscribers.classes = {emptied}"));
+        let after: ClassSettings = refilled[0].clone().try_into().unwrap();
+        assert_eq!((after.prefixes, after.except), (vec![next], vec![]));
     }
 
     #[test]

@@ -95,7 +95,9 @@ impl Served {
             return Self { written: public.collect(), subscribers, ..Self::default() };
         }
         let (nat, classes) = (&policy.nat, policy.subscribers.classes.iter());
-        let untranslated = classes.filter(|it| it.translate == Some(false)).flat_map(|it| &it.prefixes);
+        let untranslated = classes
+            .filter(|it| it.translate == Some(false) && it.prefixes != it.except)
+            .flat_map(|it| &it.prefixes);
         let untranslated = Vec::from_iter(untranslated.filter_map(ipv4));
         let mut pools = nat.listed_pool();
         pools.extend(nat.pools.iter().flat_map(|pool| &pool.addresses));

@@ -145,6 +145,8 @@ fn a_former_members_route_goes_after_its_last_untranslated_flow() -> Result<()> 
     let translated = UdpFlow::open(&lab, subscriber(1, 5001), server(1, 71))?;
     apply(&lab, &[&class(&[&stays])], "--yes")?;
     expect(&[&stays])?;
+    lab.keel(&["edit", "remove-member", "--class", "u", "--subscriber", &stays, "--yes"])?;
+    expect(&[])?;
     translated.expect_alive()
 }
 
