@@ -83,21 +83,6 @@ impl Answers<'_> {
                 "the last `keel apply` has not reached {outdated}, whose shards open no flow until it has; see their logs, and whether they reach etcd. If no node has that policy, run `keel apply` again"
             ),
         );
-        let contents = self.answers.first().map_or("", |answer| &answer.file.policy_words);
-        let overruled = nodes(&|answer| answer.file.differs);
-        warn(
-            !overruled.is_empty(),
-            format!(
-                "the {contents} in the files of {overruled} are ignored, since the cluster has others, but a new cluster would take them; replace each with what `keel policy show` prints there, or run `keel apply` if it is the file that is right"
-            ),
-        );
-        let unplaced = nodes(&|answer| answer.file.is_placed_otherwise);
-        warn(
-            !unplaced.is_empty(),
-            format!(
-                "the files of {unplaced} have the cluster's policy but not its placement, so a new cluster from them would have other shards for the same addresses; replace each with what `keel policy show` prints there"
-            ),
-        );
         self.limit_warnings().into_iter().for_each(|warning| warn(true, warning));
         let cramped = nodes(&|answer| answer.room < answer.view.to_inherit);
         warn(
@@ -165,6 +150,22 @@ impl Answers<'_> {
             resting > 0,
             format!(
                 "{resting} shards lost every copy of their flows, and stay closed until their ports have rested"
+            ),
+        );
+        // Every edit brings these, and SNMP shows only the first warning.
+        let contents = self.answers.first().map_or("", |answer| &answer.file.policy_words);
+        let overruled = nodes(&|answer| answer.file.differs);
+        warn(
+            !overruled.is_empty(),
+            format!(
+                "the {contents} in the files of {overruled} are ignored, since the cluster has others, but a new cluster would take them; replace each with what `keel policy show` prints there, or run `keel apply` if it is the file that is right"
+            ),
+        );
+        let unplaced = nodes(&|answer| answer.file.is_placed_otherwise);
+        warn(
+            !unplaced.is_empty(),
+            format!(
+                "the files of {unplaced} have the cluster's policy but not its placement, so a new cluster from them would have other shards for the same addresses; replace each with what `keel policy show` prints there"
             ),
         );
         warnings
