@@ -60,6 +60,7 @@ fn resume_after_a_blackout(spec: &Spec, back: &[usize]) -> Result<()> {
     expect_refusal(&lab, "n1", "`keel resume-etcd --off n2` on n0 or n1")?;
     resume_as_status_says(&lab, "--off n2")?;
     cluster.wait_until_protected_without(2)?;
+    lab.expect_answer(&["audit-log"], "resume-etcd --off n2")?;
     assert_eq!(read(&lab, "latest")?.trim(), "kept");
     assert!(read(&lab, "policy")?.contains("407") && read(&lab, "identity")? == identity);
     let flows = wait::until("every subscriber to be served", || open_flows(&lab))?;

@@ -12,9 +12,10 @@ use tokio::time::{Instant, timeout_at};
 
 use super::client::ask;
 use super::gather::ROUND;
-use super::{Client, Request, Response};
+use super::{Caller, Client, Request, Response};
 use crate::caller;
 use crate::config::Config;
+use crate::node::audit_log::AuditLog;
 use crate::output::complain;
 use crate::process::user_name;
 
@@ -81,12 +82,21 @@ impl Client {
         }
     }
 
-    /// The same for a command that needs no running node.
+    /// For a command that needs no running node. If none takes the entry, it goes straight into the log of the configuration's node.
     pub async fn record_command_if_found(config: &Config) {
-        match Self::find(config).await {
-            Ok(client) => client.record_command().await,
-            Err(_) => complain(NOT_RECORDED),
+        let invocation = Invocation::of_this_process();
+        let is_stored = match Self::find(config).await {
+            Ok(client) => client.tell(&invocation).await,
+            Err(_) => false,
+        };
+        if !is_stored {
+            record_offline(config, invocation).await;
         }
+    }
+
+    /// The same for a command that runs only while no node does.
+    pub(crate) async fn record_command_offline(config: &Config) {
+        record_offline(config, Invocation::of_this_process()).await;
     }
 
     /// The same for what a node does by itself.
@@ -96,6 +106,13 @@ impl Client {
     }
 
     async fn record(&self, invocation: Invocation) {
+        if !self.tell(&invocation).await {
+            complain(NOT_RECORDED);
+        }
+    }
+
+    /// Returns whether any node has it on its disk.
+    async fn tell(&self, invocation: &Invocation) -> bool {
         let tell = |node: &Registration| {
             ask(node.address, self.credentials().clone(), Request::Record(invocation.clone()))
         };
@@ -107,9 +124,18 @@ impl Client {
                 give_up_at = give_up_at.min(Instant::now() + ROUND);
             }
         }
-        if disks == 0 {
-            complain(NOT_RECORDED);
-        }
+        disks > 0
+    }
+}
+
+async fn record_offline(config: &Config, invocation: Invocation) {
+    let caller = Caller { address: config.node.address.into(), reader: None };
+    let is_stored = match AuditLog::start(&config.node) {
+        Ok(log) => log.record(&caller, invocation).await,
+        Err(_) => false,
+    };
+    if !is_stored {
+        complain(NOT_RECORDED);
     }
 }
 

@@ -3,13 +3,15 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 
 use anyhow::Result;
 use jiff::Timestamp;
+use nix::libc::O_NOFOLLOW;
+use nix::unistd::geteuid;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tracing::{info, warn};
@@ -26,7 +28,7 @@ type Work = Box<dyn FnOnce(&Path) + Send>;
 
 /// The way to its thread. A disk may hang, and must not take the main thread with it.
 #[derive(Clone)]
-pub(super) struct AuditLog(SyncSender<Work>);
+pub(crate) struct AuditLog(SyncSender<Work>);
 
 impl AuditLog {
     pub fn start(node: &Node) -> Result<Self> {
@@ -64,7 +66,17 @@ impl AuditLog {
 }
 
 fn append(path: &Path, entry: &AuditEntry) -> io::Result<()> {
-    let mut file = File::options().create(true).read(true).append(true).mode(0o640).open(path)?;
+    // The node's user could have root's command write through a link.
+    let is_own =
+        path.parent().and_then(|it| it.metadata().ok()).is_none_or(|it| it.uid() == geteuid().as_raw());
+    let (mut options, links) = (File::options(), if geteuid().is_root() && !is_own { O_NOFOLLOW } else { 0 });
+    let mut file = options.create(true).read(true).append(true).mode(0o640).custom_flags(links).open(path)?;
+    // A command that root runs while no node does must leave the file the node's.
+    if let Some(Ok(folder)) =
+        path.parent().filter(|_| file.metadata().is_ok_and(|it| it.len() == 0)).map(Path::metadata)
+    {
+        _ = fchown(&file, Some(folder.uid()), Some(folder.gid()));
+    }
     let mut last = *b"\n";
     if let Some(at) = file.metadata()?.len().checked_sub(1) {
         file.read_exact_at(&mut last, at)?;

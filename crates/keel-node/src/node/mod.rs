@@ -18,7 +18,7 @@
 //!
 //! The function's [`Extension`] may add its own.
 
-mod audit_log;
+pub(crate) mod audit_log;
 mod control_thread;
 mod current_plan;
 mod engine;

@@ -136,6 +136,6 @@ fn expect_history(lab: &TestLab, name: &str) -> Result<()> {
         ensure!(shown["timeouts"]["udp_s"] == old["timeouts"]["udp_s"], shown);
     }
     let audit = lab.keel(&["audit-log"])?;
-    ensure!(audit.contains("drain n3"), audit);
+    ensure!(audit.contains("drain n3") && audit.contains("upgrade migrate"), audit);
     Ok(())
 }

@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::admin::{Connection, Credentials, Fault};
+use crate::admin::{Client, Connection, Credentials, Fault};
 use crate::commands::consent::Consent;
 use crate::config::{Config, policy};
 use crate::output::say;
@@ -61,6 +61,7 @@ impl Migrate {
         if let Some(off) = self.check_stopped(config, &migration).await.context("nothing was changed")? {
             migration.declare_off(off);
         }
+        Client::record_command_offline(config).await;
         loop {
             let advance = migration.advance().await.with_context(|| config.etcd_unreachable());
             match advance.context("the migration may be unfinished, so run this again")? {
