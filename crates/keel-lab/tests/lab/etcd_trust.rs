@@ -83,7 +83,7 @@ fn a_routers_certificate_steers_by_whichever_members_there_are_and_cannot_write(
     let filter = "add table ip cut; add chain ip cut out { type filter hook output priority 0; }; \
         add rule ip cut out ip daddr { 192.0.2.11, 192.0.2.12 } tcp dport 2382 drop";
     lab.router(Side::Inside).run(command("nft").arg(filter))?;
-    lab.keel(&["drain", "n1", "--yes"])?;
+    lab.keel(&["drain", "n1"])?;
     lab.wait_until_steered()
 }
 

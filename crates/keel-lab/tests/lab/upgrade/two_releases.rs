@@ -118,7 +118,7 @@ fn guards_of_both_releases_start_and_change_an_etcd_with_tls_together() -> Resul
     let restart_etcd = || {
         (0..4).try_for_each(|node| cluster.kill_etcd(node))?;
         (0..4).try_for_each(|node| cluster.start_etcd(node))?;
-        wait::until("etcd to take a write", || cluster.put_in_etcd("latest", b""))?;
+        cluster.wait_for_etcd_members()?;
         expect_members(&lab, &[0, 1, 2])
     };
     for node in [0, 1] {
