@@ -203,7 +203,8 @@ fn nor_does_what_a_function_rewrites_or_emits() {
     assert_eq!(pair.send(Side::Inside, &packet), [(Side::Outside, packet)]);
     assert!(Guarded::counters(pair.owner().function()).contains(&("drop_infrastructure", 2)));
     assert_eq!(pair.send(Side::Outside, &datagram(SERVER, HOST)), [], "a header was spliced in");
-    assert_eq!(pair.send(Side::Outside, &datagram(SERVER, SERVER)), [(Side::Inside, datagram(SERVER, HOST))]);
+    let spliced = [&datagram(SERVER, HOST)[..20], &datagram(SERVER, SERVER)[20..]].concat();
+    assert_eq!(pair.send(Side::Outside, &datagram(SERVER, SERVER)), [(Side::Inside, spliced)]);
 }
 
 #[test]
