@@ -104,6 +104,7 @@ fn expect_opens(name: &str, way: Way) -> Result<()> {
         expect_blocked(&client, server(1, port), &udp(&lab, Side::Outside, server(1, port))?)?;
     }
     expect_history(&lab, name)?;
+    assert_eq!(lab.keel(&["audit-log"])?.contains("upgrade migrate"), way != Way::AsItIs);
     expect_sent_again(&lab, &flows["last"])?;
     for OldFlow { inside, external, at } in flows.values().flat_map(|flows| flows.iter().step_by(4)) {
         let answer = parse(&lab.keel(&["who", &external.to_string(), "--at", at, "--json"])?)?;
@@ -136,6 +137,6 @@ fn expect_history(lab: &TestLab, name: &str) -> Result<()> {
         ensure!(shown["timeouts"]["udp_s"] == old["timeouts"]["udp_s"], shown);
     }
     let audit = lab.keel(&["audit-log"])?;
-    ensure!(audit.contains("drain n3") && audit.contains("upgrade migrate"), audit);
+    ensure!(audit.contains("drain n3"), audit);
     Ok(())
 }
