@@ -44,4 +44,11 @@ Our first guess was the judge: that after a lost handshake or disorder its hosts
 The judge was right to fail those runs, though the flows were not lost. Its controls test only one direction, so `silent_flows` is what tells the two apart.
 
 ## Flows not heard again
-Not reproduced. In the eight starved runs above, and two more with kills and restarts as well, no flow was lost or unjudged, and none had three probes dropped. The sightings were of real TCP, whose backoff the bench does not have, and that was not tried again.
+Not reproduced. In the eight starved runs above, and two more with kills and restarts as well, no flow was lost or unjudged, and none had three probes dropped. The sightings were of real TCP, whose backoff the bench does not have, and were tried again later with Linux's own TCP and its default backoff.
+
+| Check | Connections | Faults | Silent or reset at the end |
+|---|---|---|---|
+| An independent test of 0.3.0 | 4,751 | 38 | 0 |
+| 0.4.0 on five nodes, with the timers that ship: kills, pauses, cuts, isolations, stops, and 30% loss | 4,000 | 20, with 14 failovers | 0 |
+
+In the second, each connection had to deliver all its bytes, and then one more each way. Neither starved the nodes, as the sightings did. With no record left of those, and no sign since, the known issues no longer list it.
