@@ -35,6 +35,11 @@ impl Flight {
         self.without_pieces().0 & ((1 << FLIGHT_SHIFT) - 1)
     }
 
+    /// For the outside's, which lies in the count of bytes: that count, without the flow's flags. Neither end has sent more.
+    pub fn bytes_of_flow(self) -> u64 {
+        self.count() & ((1 << (FLIGHT_SHIFT - 2)) - 1)
+    }
+
     /// Whether all has been acknowledged.
     #[inline(always)]
     pub fn has_arrived(self) -> bool {

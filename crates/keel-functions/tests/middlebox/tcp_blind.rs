@@ -83,6 +83,20 @@ fn an_rst_that_only_acknowledges_the_syn_does_not_pass_once_that_has_been_answer
 }
 
 #[test]
+fn nor_after_late_copies_of_that_syn_however_much_has_been_sent_since() {
+    let mut tcp = after("SsA", Inside);
+    for sent in (0..1_000_000).step_by(50_000) {
+        assert_eq!(tcp.client(Tcp::at(OPENER + sent).ack(ANSWERER).data(50_000)), PASS);
+        assert_eq!(tcp.server(Tcp::at(ANSWERER).ack(OPENER + sent + 50_000)), PASS);
+        for _ in 0..2 {
+            assert_eq!(tcp.client(Tcp::syn(OPENER - 1)), PASS);
+            assert_eq!(tcp.server(Tcp::rst(ANSWERER + FAR).ack(OPENER)), OUT_OF_WINDOW, "after {sent} bytes");
+        }
+    }
+    assert_eq!(tcp.state(), "established");
+}
+
+#[test]
 fn a_syn_that_is_repeated_because_its_answer_was_lost_may_be_refused_for_ten_seconds() {
     let mut tcp = after("SsS", Inside);
     let deadline = tcp.flow().deadline();
@@ -126,7 +140,7 @@ fn a_caller_resets_an_older_connection_only_at_the_number_of_the_challenge() {
 /// It is also the history of a client that has restarted with a lower number, and is refused.
 #[test]
 #[should_panic = "the RST passes"]
-fn open_bug_the_refusal_of_a_late_syn_from_over_a_window_behind_must_fit_the_window() {
+fn open_bug_the_refusal_of_a_late_syn_of_an_earlier_connection_must_fit_the_window() {
     let mut tcp = after("SsADa", Inside);
     assert_eq!(tcp.client(Tcp::syn(OPENER - 500_000)), PASS);
     assert_eq!(tcp.server(Tcp::rst(ANSWERER + FAR).ack(OPENER - 499_999)), OUT_OF_WINDOW, "the RST passes");
