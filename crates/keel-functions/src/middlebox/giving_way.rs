@@ -252,6 +252,9 @@ impl<L: Layout> Middlebox<L> {
 
     /// Ends the sleepers that hold what is needed, and returns whether any did. The flow in `spared` stays.
     fn give_way(&mut self, state: &mut State<'_, L>, need: Need, spared: Option<Slot>) -> bool {
+        if !matches!(need, Need::SparePort(_)) {
+            self.fill_resting_limit(state, spared);
+        }
         let now = state.worker_time();
         let for_holders = if self.effort.has_any(now) { MOST } else { 0 };
         let mut chosen = match need {
@@ -272,6 +275,25 @@ impl<L: Layout> Middlebox<L> {
         // Too few would be ended for nothing, unless they were most of all that could be read.
         let helps = chosen.len() >= need.count() || slots.len() > MOST / 2;
         helps.then(|| self.end_sleepers(state, &slots)).is_some()
+    }
+
+    /// How many more ports may rest, if there are more sleepers than that.
+    fn short_of_resting_limit(&self, state: &State<'_, L>) -> Option<usize> {
+        let room = self.plan.nat.as_ref()?.resting_limit.saturating_sub(state.derived().resting());
+        (1..state.sleeper_count()).contains(&room).then_some(room)
+    }
+
+    /// Ends a few sleepers so that their ports rest, until as many do as may. The others then need no rest, as if all had ended on time.
+    fn fill_resting_limit(&mut self, state: &mut State<'_, L>, spared: Option<Slot>) {
+        if let Some(room) = self.short_of_resting_limit(state) {
+            let sleepers = self.read_sleepers(state, 0..=!0, COMPARED).into_iter();
+            let may_end = |&(slot, it): &Sleeper<'_, L>| {
+                spared != Some(slot) && it.is_flow() && state.vitality(self, it) < Vitality::Live
+            };
+            let slots =
+                Vec::from_iter(sleepers.filter(may_end).map(|(slot, _)| slot).take(room.min(FREE_TRIES)));
+            self.end_sleepers(state, &slots);
+        }
     }
 
     /// For a port among the sleepers with one `key`. If it finds none, the next search reads others.
@@ -324,7 +346,7 @@ impl<L: Layout> Middlebox<L> {
                 seen += sleepers.len().max(1);
                 let has_spared = sleepers.iter().any(|&(slot, _)| Some(slot) == spared);
                 let chosen = self.choose(state, need, sleepers, spared);
-                if chosen.is_empty() && !has_spared {
+                if chosen.is_empty() && !has_spared && self.short_of_resting_limit(state).is_none() {
                     state.decline(number, keys);
                 }
                 found.extend(chosen);

@@ -522,3 +522,21 @@ fn but_no_flow_that_is_owed_the_time_of_an_outage_gives_way_while_a_block_is_fre
     rig.wait(10.0);
     assert_eq!(Vec::from_iter(externals.iter().map(|&it| rig.inbound(&udp(SERVER, it)).unwrap())), ends);
 }
+
+#[test]
+fn no_more_sleepers_keep_their_room_for_a_rest_than_the_limit_on_resting_ports() {
+    for kind in TRANSLATED {
+        let mut it = Scene::new(kind, "flows.max = 200\nnat.resting_limit = 10");
+        let old = (1..=200).filter(|&n| it.send(n, 1).is_ok()).count();
+        it.rig.pair.set_cuts(&[Cut::Suspected]);
+        [301.0, 5.0].into_iter().for_each(|seconds| it.rig.wait(seconds));
+        assert_eq!(it.rig.sleepers(), old, "{kind:?}");
+        let mut opens = |n| {
+            it.rig.wait(0.1);
+            it.send(n, 2).is_ok()
+        };
+        let new = (1..=200).filter(|&n| opens(n)).count();
+        let resting = it.rig.records().into_iter().filter(|it| it.is_resting()).count();
+        assert!(resting == 10 && new >= old - 10, "{kind:?}: {new} of {old}, and {resting} rest");
+    }
+}
