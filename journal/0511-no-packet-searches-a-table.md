@@ -51,6 +51,4 @@ One run each, on the `quick` programs.
 | Callers of live ports that are dropped, in shards of a million sleepers | Up to three in four | 0 of 3,120 |
 
 ## Left
-The bench has no workload of this kind yet, and `make count` does not check the bound. The tests of `bounded` have up to 128,000 flows.
-
 A sleeper is still looked at every 5 s, so expiry has 200,000 looks a second for each million. They are paced with the other alarms, and no verdict depends on them any more.

@@ -1,6 +1,7 @@
 //! The NAT: which external address and port a new flow gets, and how its packets are rewritten.
 
 pub(crate) mod deterministic;
+mod limited_blocks;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -9,6 +10,7 @@ use keel_state::{ShardId, Side};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::limited_blocks::LimitedBlocks;
 use crate::occupancy::{Holding, Ports};
 use crate::plan::{NatPlan, PoolId, Translation};
 use crate::{DropReason, Flow, Occupancy, SubscriberId, SubscriberName};
@@ -18,11 +20,13 @@ use crate::{DropReason, Flow, Occupancy, SubscriberId, SubscriberName};
 pub(crate) struct PortChooser {
     /// Cryptographic, so that the ports seen do not give away the next (RFC 6056, section 3).
     random: StdRng,
+    /// The port that a closed connection has just given up for the next flow. Its block must be that flow's, or it could be freed with no rest.
+    pub reclaimed: Option<u16>,
 }
 
 impl PortChooser {
     pub fn new(seed: [u8; 32]) -> Self {
-        Self { random: StdRng::from_seed(seed) }
+        Self { random: StdRng::from_seed(seed), reclaimed: None }
     }
 
     /// Every port that is not a forward's is chosen here: first the address, then the block, then the port.
@@ -47,7 +51,12 @@ impl PortChooser {
         }
         let seat = Seat::of(subscriber.id(), nat, pool, shard, occupancy).ok_or(DropReason::PoolFull)?;
         let ports = occupancy.ports();
-        let own_block = seat.block_with_room(nat, ports, subscriber, protocol);
+        let own_block = match seat.holding {
+            Some(holding) if holding.blocks() > block_limit.into() => {
+                self.block_beyond_limit(nat, occupancy, (subscriber, seat), block_limit, protocol)?
+            }
+            _ => seat.block_with_room(nat, ports, subscriber, protocol),
+        };
         let block = match own_block {
             Some(block) => block,
             None => self.draw_block(nat, occupancy, (subscriber.id(), seat), block_limit, protocol)?,
@@ -67,7 +76,41 @@ impl PortChooser {
         protocol: Protocol,
     ) -> Option<Result<(SocketAddrV4, bool), DropReason>> {
         let own = nat.reserved.ports_of(subscriber)?;
-        Some(deterministic::choose(nat, translation, occupancy, own, protocol, &mut self.random))
+        Some(deterministic::choose(
+            nat,
+            translation,
+            occupancy,
+            own,
+            (protocol, self.reclaimed),
+            &mut self.random,
+        ))
+    }
+
+    /// [`Seat::block_with_room`] for a subscriber that may have more blocks than its limit.
+    #[cold]
+    #[inline(never)]
+    fn block_beyond_limit(
+        &self,
+        nat: &NatPlan,
+        occupancy: &Occupancy,
+        (subscriber, seat): (SubscriberName, Seat<'_>),
+        block_limit: u16,
+        protocol: Protocol,
+    ) -> Result<Option<u16>, DropReason> {
+        let (ports, Some(holding)) = (occupancy.ports(), seat.holding) else { return Ok(None) };
+        let (with_room, unusable): (Vec<_>, Vec<_>) = ports
+            .blocks_with_room(holding, protocol)
+            .partition(|&it| seat.may_use(nat, ports, subscriber, it));
+        let (subscriber, place) = (subscriber.id(), seat.place);
+        let filled = occupancy.blocks_filled_by_forwards(nat, subscriber, (place, seat.address), protocol);
+        let held = holding.blocks().saturating_sub(unusable.len() + filled.count());
+        LimitedBlocks { subscriber, place, held, with_room }.next(
+            nat,
+            occupancy,
+            block_limit,
+            protocol,
+            self.reclaimed,
+        )
     }
 
     /// A block for a subscriber that has none with room that it may use.

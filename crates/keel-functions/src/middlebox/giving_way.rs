@@ -230,8 +230,10 @@ impl<L: Layout> Middlebox<L> {
                 let holding = occupancy.holding_of(&self.plan, subscriber);
                 let address = holding.map(|it| occupancy.address_at(nat, it.address()));
                 let is_out_of_ports = holding.is_some_and(|it| {
+                    let limit = usize::from(translation.block_limit);
                     it.block_with_room(protocol).is_none()
-                        && (reason == DropReason::PoolFull || it.blocks() >= translation.block_limit.into())
+                        && (reason == DropReason::PoolFull || it.blocks() >= limit)
+                        || reason == DropReason::Quota && it.blocks() > limit
                 });
                 let port = address
                     .filter(|_| is_out_of_ports)

@@ -4,6 +4,8 @@
 //! |---|---|---|---|
 //! | FTP | A flow that Keel opens to the server's port 0, with a port of its own | One call, within a minute | Takes its record, and so its place in the subscriber's own quota |
 //! | TFTP | The request's flow, whose port is shared | Any port of the server, for a minute after each request | Is a flow from outside like any other |
+//!
+//! A request's flow may be older than the gateway, or than the loss of its port's forward, and so have no port to share. The call then takes its record.
 
 use std::net::SocketAddrV4;
 
@@ -26,9 +28,13 @@ impl<L: Layout> Flow<L> {
         self.is_flow() && self.is(Protocol::Tcp) && self.remote().port() == 0 && self.packets() == 0
     }
 
-    /// The flow that such an invitation becomes by the server's `syn`.
-    pub(super) fn called_by(self, syn: &Headers<L::End>) -> Self {
-        self.with_remote_port(syn.source.port()).with_connection_of(&self.reopened_by(Side::Outside, syn))
+    /// The flow that an invitation becomes by the server's `call`.
+    pub(super) fn called_by(self, call: &Headers<L::End>) -> Self {
+        let flow = self.with_remote_port(call.source.port());
+        match call.protocol() {
+            Protocol::Tcp => flow.with_connection_of(&self.reopened_by(Side::Outside, call)),
+            _ => flow.reopened_by(Side::Inside, call),
+        }
     }
 }
 
@@ -83,11 +89,10 @@ impl<L: Layout> Middlebox<L> {
         grant: Grant,
     ) -> Option<(Slot, Flow<L>)> {
         let Grant::Own(translation) = grant else { return None };
-        let called_from = |port| {
-            let key = flow::pack::<L>(Side::Inside, Protocol::Tcp, [inside, server.with_port(port)], false);
+        let slot = self.far_ends(server).find_map(|server| {
+            let key = flow::pack::<L>(Side::Inside, Protocol::Tcp, [inside, server], false);
             state.find(flow::index_for(Side::Inside), key)
-        };
-        let slot = called_from(DATA_PORT).or_else(|| called_from(self.data_ports.of(server.address())?))?;
+        })?;
         let last = state.get(slot);
         (last.holds_port()
             && (last.remote().port() == DATA_PORT || last.client() == Side::Outside)
@@ -96,6 +101,15 @@ impl<L: Layout> Middlebox<L> {
             && self.plan.has_subscriber_of(&last)
             && self.gets_port_back(state, translation, &last))
         .then_some((slot, last))
+    }
+
+    /// The ends that a connection to `remote` is likely to have there. That is itself, unless it is an invitation's.
+    pub(super) fn far_ends(&self, remote: L::End) -> impl Iterator<Item = L::End> + use<L> {
+        let ports = match remote.port() {
+            0 => [Some(DATA_PORT), self.data_ports.of(remote.address())],
+            port => [Some(port), None],
+        };
+        ports.into_iter().flatten().map(move |port| remote.with_port(port))
     }
 
     /// The `translation` of the flow that a packet from inside opens, if that is to be an invitation.
@@ -133,13 +147,22 @@ impl<L: Layout> Middlebox<L> {
         state: &mut State<'_, L>,
         headers: &Headers<L::End>,
     ) -> Option<L::End> {
+        let invitation = self.ftp_invitation(state, headers).or_else(|| self.tftp_request(state, headers));
+        invitation.map(|(_, it)| it.inside())
+    }
+
+    /// The request of the last minute that a packet from outside may answer.
+    pub(super) fn tftp_request(
+        &self,
+        state: &mut State<'_, L>,
+        headers: &Headers<L::End>,
+    ) -> Option<(Slot, Flow<L>)> {
         if headers.protocol() != Protocol::Udp {
-            return self.ftp_invitation(state, headers).map(|(_, it)| it.inside());
+            return None;
         }
-        let (_, request) = self.flow_to_server(state, headers, Gateway::Tftp, TFTP_PORT)?;
         // It is a query, which only its subscriber prolongs.
-        let is_fresh = self.plan.idle_ms(state.now(), &request) < INVITATION_MS as i32;
-        (request.shares_port() && is_fresh).then(|| request.inside())
+        self.flow_to_server(state, headers, Gateway::Tftp, TFTP_PORT)
+            .filter(|(_, it)| it.is_translated() && self.plan.idle_ms(state.now(), it) < INVITATION_MS as i32)
     }
 
     /// The live flow that a subscriber with this `gateway` has opened from a packet's destination to this `port` of its source.

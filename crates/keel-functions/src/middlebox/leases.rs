@@ -48,8 +48,10 @@ impl<L: Layout> Middlebox<L> {
             let external = record.as_ipv4().external();
             if let Some(anothers) = record.lease().filter(|it| it.nonce != lease.nonce) {
                 let left_s = anothers.until.millis_since(state.now()).max(0) as u32 / 1000;
-                // NAT-PMP is told of a mapping that exists, whoever has made it (RFC 6886, section 3.3).
-                return match wish.nonce.is_none() && lifetime_s.min(left_s) > 0 {
+                // NAT-PMP is told of a mapping that exists, whoever has made it (RFC 6886, section 3.3). It is told only the port,
+                // so that must be on the address which it is told apart.
+                let is_told = wish.nonce.is_none() && self.may_have(state, subscriber, external);
+                return match is_told && lifetime_s.min(left_s) > 0 {
                     true => Ok(Granted { external, lifetime_s: lifetime_s.min(left_s) }),
                     false => Err(Failure::Anothers { left_s }),
                 };

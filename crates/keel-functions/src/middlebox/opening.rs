@@ -140,10 +140,14 @@ impl<L: Layout> Middlebox<L> {
     ) -> Result<T, DropReason> {
         if side == Side::Inside
             && self.admit_to_room(state, side, headers, allowed).is_ok()
-            && self.reclaim_port(state, headers, allowed, reason)
-            && let Ok(opened) = attempt(self, state)
+            && let Some(port) = self.reclaim_port(state, headers, allowed, reason)
         {
-            return Ok(opened);
+            self.chooser.reclaimed = Some(port);
+            let opened = attempt(self, state);
+            self.chooser.reclaimed = None;
+            if opened.is_ok() {
+                return opened;
+            }
         }
         match state.has_sleepers() {
             true => self.open_among_sleepers(state, (side, headers), allowed, reason, attempt),
@@ -259,12 +263,11 @@ impl<L: Layout> Middlebox<L> {
             ended = ended_for_caller(self, state, headers, inside, ended)?;
         }
         let (subscriber, replaced) = (self.plan.subscriber_name_at(inside), ended.as_ref().map(|(_, it)| it));
-        // The call takes the room that its invitation has.
-        if side == Side::Outside
-            && replaced.is_none_or(|it| it.external() != headers.destination)
-            && self.ftp_invitation(state, headers).is_some()
-        {
-            self.check_room_in_log(state, side, self.plan.class_of(subscriber.id()))?;
+        if let Some(earlier) = replaced.map(Flow::subscriber).filter(|&it| it != subscriber.id()) {
+            // A connection that inherits its record is logged as that one's.
+            self.check_room_in_log(state, side, self.plan.class_of(earlier))?;
+        }
+        if self.has_invitations_room(state, side, headers, subscriber.id())? {
             return Ok(Admitted { inside, subscriber, ended, metered: None });
         }
         let is_called = side == Side::Outside && self.is_called(state, headers, inside);
@@ -273,6 +276,21 @@ impl<L: Layout> Middlebox<L> {
             return Err(DropReason::InboundShare);
         }
         Ok(Admitted { inside, subscriber, ended, metered })
+    }
+
+    /// Whether a packet from `side` is an FTP server's call, which has the room that its invitation was given. It fails if the log has none.
+    #[inline(always)]
+    pub(super) fn has_invitations_room(
+        &self,
+        state: &mut State<'_, L>,
+        side: Side,
+        headers: &Headers<L::End>,
+        subscriber: SubscriberId,
+    ) -> Result<bool, DropReason> {
+        match side == Side::Outside && self.ftp_invitation(state, headers).is_some() {
+            true => self.check_room_in_log(state, side, self.plan.class_of(subscriber)).map(|()| true),
+            false => Ok(false),
+        }
     }
 
     /// Gives a flow its external end, and writes the records that go with that. Its own is left to the caller.
@@ -312,7 +330,9 @@ impl<L: Layout> Middlebox<L> {
                 let flow = state.get(slot).called_by(headers).with_nat64_prefix(prefix);
                 if let Some((slot, _)) = ended {
                     self.make_way(state, slot, &flow);
-                    self.data_ports.note((headers.source.address(), headers.source.port()).into());
+                    if flow.is(Protocol::Tcp) {
+                        self.data_ports.note((headers.source.address(), headers.source.port()).into());
+                    }
                 }
                 Ok((flow, Place::Inherited(slot)))
             }

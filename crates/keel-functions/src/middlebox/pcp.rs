@@ -56,7 +56,10 @@ impl<L: Layout> Middlebox<L> {
         // A flow may still be on an address that its subscriber has left.
         let told =
             outcome.ok().filter(|_| !matches!(request, Ok(Request::Peer(..)))).unwrap_or(Granted::NOTHING);
-        let epoch_s = is_served.then(|| self.epoch_s(state, client, *told.external.ip())).flatten();
+        let is_forward = matches!(request, Ok(Request::Map(wish)) if told.lifetime_s > 0
+            && self.lease_at(state, Side::Outside, wish.protocol, told.external).is_none());
+        let epoch_s =
+            is_served.then(|| self.epoch_s(state, client, (*told.external.ip(), is_forward))).flatten();
         if epoch_s.is_none() && request == Ok(Request::Address) {
             outcome = outcome.and(Err(Failure::NoResources));
         }

@@ -7,6 +7,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use keel_state::{ShardTime, Side, Slot};
+use zerocopy::FromZeros;
 
 use super::Middlebox;
 use crate::flow::{Class, Typed, contents};
@@ -26,7 +27,9 @@ contents! {
         /// As of [`REVIEW`] before the deadline.
         age_ms: u64,
         deadline: ShardTime,
-        unused: [u32; 6],
+        /// Unless it is zero, a forward has been granted as a mapping while the subscriber's forwards had this digest.
+        forwards: u32,
+        unused: [u32; 5],
     }
 }
 
@@ -56,11 +59,13 @@ pub(super) fn forget<L: Layout>(state: &mut State<'_, L>, subscriber: Ipv4Addr) 
 
 impl<L: Layout> Middlebox<L> {
     /// The epoch for an answer that tells a subscriber an `address`, unless that is unspecified. `None` if there is no room to remember it.
+    ///
+    /// A mapping that `is_forward` has no record to be taken away, so the epoch then lasts only while the subscriber's forwards stay as they are.
     pub(super) fn epoch_s(
         &self,
         state: &mut State<'_, L>,
         subscriber: Ipv4Addr,
-        address: Ipv4Addr,
+        (address, is_forward): (Ipv4Addr, bool),
     ) -> Option<u32> {
         const NOBODY: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
         // That format has one record for the whole shard.
@@ -78,11 +83,17 @@ impl<L: Layout> Middlebox<L> {
         }
         let earlier = found.map_or(NOBODY, |(_, it)| *it.as_ipv4().external().ip());
         let told = if address == NOBODY { earlier } else { address };
-        let mut epoch = match found {
-            Some((_, record)) if [NOBODY, told].contains(&earlier) => record.contents().at(state.now()),
-            _ => Epoch { asked_ms: 0, age_ms: 0, deadline: state.now().after(REVIEW), unused: [0; 6] },
+        let forwards = || self.plan.nat.as_ref().map_or(0, |nat| nat.reserved.digest_for(subscriber));
+        let goes_on =
+            |it: &Epoch| [NOBODY, told].contains(&earlier) && (it.forwards == 0 || it.forwards == forwards());
+        let mut epoch = match found.map(|(_, it)| it.contents()).filter(goes_on) {
+            Some(epoch) => epoch.at(state.now()),
+            None => Epoch { deadline: state.now().after(REVIEW), ..Epoch::new_zeroed() },
         };
         epoch.asked_ms = epoch.age_ms;
+        if is_forward && whose != NOBODY {
+            epoch.forwards = forwards();
+        }
         state.put(found.map(|(slot, _)| slot), &Typed::new(keys_of(whose, told), epoch))?;
         Some((epoch.age_ms / 1000) as u32)
     }

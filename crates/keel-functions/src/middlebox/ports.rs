@@ -141,10 +141,15 @@ impl<L: Layout> Middlebox<L> {
         } else if let Some(forward) = forward.filter(|it| inside == it.inside.into()) {
             return Ok(Grant::Forward(forward));
         }
-        let (slot, mapping) = mapping::of(state, headers.protocol(), inside).ok_or(DropReason::NoFlow)?;
+        let Some((slot, mapping)) = mapping::of(state, headers.protocol(), inside)
+            .filter(|(_, it)| it.external() == headers.destination)
+        else {
+            let request = self.tftp_request(state, headers);
+            let request = request.filter(|(_, it)| it.inside() == inside && self.plan.has_subscriber_of(it));
+            return request.map(|(slot, _)| Grant::Invitation(slot)).ok_or(DropReason::NoFlow);
+        };
         let translation = self.plan.class_of(mapping.subscriber()).translation;
-        let has_port = mapping.external() == headers.destination
-            && self.plan.has_subscriber_of(&mapping)
+        let has_port = self.plan.has_subscriber_of(&mapping)
             && (!mapping.is_resting()
                 || translation.is_some_and(|it| self.may_have_port_again(state, it, &mapping)));
         has_port

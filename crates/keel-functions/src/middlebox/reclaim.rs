@@ -18,21 +18,21 @@ const TIME_WAIT_MS: u32 = 60_000;
 const REMEMBERED_FOR_RECORD: u32 = 4;
 
 impl<L: Layout> Middlebox<L> {
-    /// For a flow from inside that is within its limits, and was refused for this `reason`. Returns whether a port has been freed for it.
+    /// For a flow from inside that is within its limits, and was refused for this `reason`. Returns the port that has been freed for it, if any.
     pub(super) fn reclaim_port(
         &mut self,
         state: &mut State<'_, L>,
         headers: &Headers<L::End>,
         Allowed { inside, ended }: Allowed<L>,
         reason: DropReason,
-    ) -> bool {
+    ) -> Option<u16> {
         let subscriber = self.plan.subscriber_at(inside);
-        let Some(translation) = self.plan.translation(Side::Inside, headers) else { return false };
+        let translation = self.plan.translation(Side::Inside, headers)?;
         if headers.protocol() != Protocol::Tcp
             || !matches!(reason, DropReason::Quota | DropReason::PoolFull)
             || state.vacancies() < mapping::RECORDS
         {
-            return false;
+            return None;
         }
         let reach = self.effort.reach(state.worker_time(), MOST);
         let found = self.find_listed(state, listing::of_closed(subscriber), reach, |state, slot, record| {
@@ -41,7 +41,7 @@ impl<L: Layout> Middlebox<L> {
                 && self.can_do_without(state, record, headers.destination)
                 && self.would_free_port(state, translation, record)
         });
-        let Ok(slot) = found else { return false };
+        let slot = found.ok()?;
         let closed = state.get(slot);
         state.remove(slot);
         if let Some((slot, _)) = closed.shares_port().then(|| mapping::leave(state, &closed, true)).flatten()
@@ -51,7 +51,7 @@ impl<L: Layout> Middlebox<L> {
         self.keep_time_wait(state, &closed);
         state.end_step();
         self.notes.count(Note::ClosedPortsReused);
-        true
+        Some(closed.as_ipv4().external().port())
     }
 
     /// Whether a record is all that is left of a connection whose FINs have both been acknowledged, and its port may go to a new one with
@@ -64,10 +64,11 @@ impl<L: Layout> Middlebox<L> {
             && !record.has_former()
             && !record.tcp.has_pending_syn()
             && state.find(0, waiting).is_none()
-            && (record.remote() != remote || self.time_wait_ms(state, record) == 0)
-            && remote
-                .ipv4()
-                .is_none_or(|it| state.find(1, former::for_time_wait(record, it).key(1)).is_none())
+            && self.far_ends(remote).all(|remote| {
+                let remembered = |it| state.find(1, former::for_time_wait(record, it).key(1));
+                (record.remote() != remote || self.time_wait_ms(state, record) == 0)
+                    && remote.ipv4().and_then(remembered).is_none()
+            })
     }
 
     /// For how much longer the server of a `closed` connection may refuse another on the same ends.

@@ -5,6 +5,7 @@ use keel_packet::{Headers, Transport};
 use keel_state::Side;
 
 use super::{Middlebox, waiting};
+use crate::rate_limiter::Metered;
 use crate::tcp::Verdict;
 use crate::{DropReason, Flow, Layout, State, former};
 
@@ -65,8 +66,7 @@ impl<L: Layout> Middlebox<L> {
                 }
                 flow.tcp.note_syn(side, segment);
                 if flow.is_closed() {
-                    let is_called = self.is_reopened_by_called(state, flow, side);
-                    self.check_room(state, side, headers, flow.subscriber(), Some(flow), is_called)?;
+                    self.check_room_again(state, side, headers, flow)?;
                     let prefix = flow.nat64().and_then(|it| self.plan.nat64_prefix_for(it.remote, it.prefix));
                     *flow = flow.with_nat64_prefix(prefix);
                     // A record of the subscriber's own is not within the share that callers may keep alive.
@@ -97,6 +97,22 @@ impl<L: Layout> Middlebox<L> {
                 Ok(Sequel::GoesOn)
             }
         }
+    }
+
+    /// [`check_room`](Self::check_room) for a new connection on the ends of a live `flow`.
+    #[cold]
+    fn check_room_again(
+        &self,
+        state: &mut State<'_, L>,
+        opener: Side,
+        syn: &Headers<L::End>,
+        flow: &Flow<L>,
+    ) -> Result<Option<Metered>, DropReason> {
+        if self.has_invitations_room(state, opener, syn, flow.subscriber())? {
+            return Ok(None);
+        }
+        let is_called = self.is_reopened_by_called(state, flow, opener);
+        self.check_room(state, opener, syn, flow.subscriber(), Some(flow), is_called)
     }
 
     /// Sees to the [former] connections of a flow that a segment from `side` has changed from `old` to `new`.
@@ -155,8 +171,7 @@ impl<L: Layout> Middlebox<L> {
         if !self.may_inherit(state, opener, &syn, old) {
             return Err(DropReason::NoFlow);
         }
-        let is_called = self.is_reopened_by_called(state, old, opener);
-        let metered = self.check_room(state, opener, &syn, old.subscriber(), Some(old), is_called)?;
+        let metered = self.check_room_again(state, opener, &syn, old)?;
         if opener == Side::Outside && !self.inbound_may_reach(state, &syn, old.inside()) {
             return Err(DropReason::InboundShare);
         }

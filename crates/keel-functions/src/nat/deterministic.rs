@@ -6,6 +6,7 @@ use std::ops::Range;
 use keel_packet::Protocol;
 use rand::Rng;
 
+use super::LimitedBlocks;
 use crate::plan::{NatPlan, Translation};
 use crate::{DropReason, Occupancy, Run};
 
@@ -15,7 +16,7 @@ pub(super) fn choose(
     translation: Translation,
     occupancy: &Occupancy,
     own: Run,
-    protocol: Protocol,
+    (protocol, reclaimed): (Protocol, Option<u16>),
     random: &mut impl Rng,
 ) -> Result<(SocketAddrV4, bool), DropReason> {
     let (address, ports, range) = (own.address(), occupancy.ports(), nat.blocks_within(own.ports()));
@@ -25,22 +26,18 @@ pub(super) fn choose(
     let may_use = |&block: &u16| may_use(nat, own, block);
     let held = |block| (block, false);
     let chosen = (with_room().filter(|it| range.contains(it)).find(may_use).map(held))
-        .or_else(|| Some((free.search(place, range.clone(), random).find(may_use)?, true)))
-        .or_else(|| with_room().find(may_use).map(held));
-    let (block, is_new) = match chosen {
-        Some(chosen) => chosen,
-        None => {
-            if overflow_left(nat, translation, occupancy, (own, place), protocol) == 0 {
-                return Err(DropReason::Quota);
-            }
-            (
-                gaps(nat, own)
-                    .find_map(|it| free.search(place, it, random).find(may_use))
-                    .ok_or(DropReason::PoolFull)?,
-                true,
-            )
+        .or_else(|| Some((free.search(place, range.clone(), random).find(may_use)?, true)));
+    let in_overflow = || {
+        let blocks = overflow(nat, translation, occupancy, (own, place), protocol);
+        if let Some(block) = blocks.next(nat, occupancy, translation.block_limit, protocol, reclaimed)? {
+            return Ok(held(block));
+        } else if overflow_left(nat, translation, occupancy, &blocks, protocol) == 0 {
+            return Err(DropReason::Quota);
         }
+        let drawn = gaps(nat, own).find_map(|it| free.search(place, it, random).find(may_use));
+        Ok((drawn.ok_or(DropReason::PoolFull)?, true))
     };
+    let (block, is_new) = chosen.map_or_else(in_overflow, Ok)?;
     Ok((SocketAddrV4::new(address, ports.draw_port(place, block, protocol, random)), is_new))
 }
 
@@ -50,7 +47,8 @@ pub(crate) fn free_blocks(nat: &NatPlan, translation: Translation, occupancy: &O
     let free = occupancy.ports().free_blocks();
     let free_among =
         |blocks: Range<u16>| blocks.filter(|&it| free.is_free(place, it) && may_use(nat, own, it)).count();
-    let left = overflow_left(nat, translation, occupancy, (own, place), Protocol::Udp);
+    let blocks = overflow(nat, translation, occupancy, (own, place), Protocol::Udp);
+    let left = overflow_left(nat, translation, occupancy, &blocks, Protocol::Udp);
     free_among(nat.blocks_within(own.ports())) + gaps(nat, own).map(free_among).sum::<usize>().min(left)
 }
 
@@ -63,23 +61,36 @@ fn gaps(nat: &NatPlan, own: Run) -> impl Iterator<Item = Range<u16>> {
     nat.reserved.layouts().gaps(own.address()).map(|it| nat.blocks_within(it)).filter(|it| !it.is_empty())
 }
 
-/// How many more of those its class's limit allows. Blocks that it holds and may no longer use do not count.
-fn overflow_left(
+/// Those of them that it holds. Any that it may no longer use do not count.
+fn overflow(
     nat: &NatPlan,
-    Translation { pool, block_limit, .. }: Translation,
+    Translation { pool, .. }: Translation,
     occupancy: &Occupancy,
     (own, place): (Run, usize),
     protocol: Protocol,
-) -> usize {
-    let (ports, range) = (occupancy.ports(), nat.blocks_within(own.ports()));
-    let holding = occupancy.holding_for(nat, pool, own.subscriber.into(), Some(own.address()));
-    let with_room = holding.into_iter().flat_map(|it| ports.blocks_with_room(it, protocol));
-    let filled =
-        occupancy.blocks_filled_by_forwards(nat, own.subscriber.into(), (place, own.address()), protocol);
-    let unusable =
-        with_room.chain(filled).filter(|it| !range.contains(it) && !may_use(nat, own, *it)).count();
+) -> LimitedBlocks {
+    let (ports, range, subscriber) =
+        (occupancy.ports(), nat.blocks_within(own.ports()), own.subscriber.into());
+    let holding = occupancy.holding_for(nat, pool, subscriber, Some(own.address()));
+    let is_beyond = |block: &u16| !range.contains(block);
+    let with_room = holding.into_iter().flat_map(|it| ports.blocks_with_room(it, protocol)).filter(is_beyond);
+    let (with_room, unusable): (Vec<_>, Vec<_>) = with_room.partition(|&it| may_use(nat, own, it));
+    let filled = occupancy.blocks_filled_by_forwards(nat, subscriber, (place, own.address()), protocol);
+    let unusable = unusable.len() + filled.filter(|it| is_beyond(it) && !may_use(nat, own, *it)).count();
     let in_range = ports.free_blocks().count_taken_among(place, range);
+    let held = holding.map_or(0, |it| it.blocks()).saturating_sub(in_range + unusable);
+    LimitedBlocks { subscriber, place, held, with_room }
+}
+
+/// How many more its class's limit allows.
+fn overflow_left(
+    nat: &NatPlan,
+    translation: Translation,
+    occupancy: &Occupancy,
+    blocks: &LimitedBlocks,
+    protocol: Protocol,
+) -> usize {
     occupancy
-        .blocks_allowed(nat, block_limit, own.subscriber.into(), protocol)
-        .saturating_sub(holding.map_or(0, |it| it.blocks()).saturating_sub(in_range + unusable))
+        .blocks_allowed(nat, translation.block_limit, blocks.subscriber, protocol)
+        .saturating_sub(blocks.held)
 }

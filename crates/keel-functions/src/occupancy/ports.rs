@@ -198,6 +198,11 @@ impl Ports {
         self.held_around(address, port).into_iter().map(usize::from).sum()
     }
 
+    /// How many ports of a `protocol` are taken in a block.
+    pub fn taken_of(&self, address: usize, block: u16, protocol: Protocol) -> usize {
+        self.block(address, block).0.held[space_of(protocol)].into()
+    }
+
     /// How many other ports are taken in the block of one that is.
     #[inline(always)]
     pub(super) fn taken_beside(&self, Spot { start, .. }: Spot) -> usize {

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use keel_packet::Protocol;
 use keel_state::{ShardId, Side};
 
+use crate::occupancy::word_for;
 use crate::run::Runs;
 use crate::{Forward, Run, SubscriberId};
 
@@ -142,6 +143,23 @@ impl Reserved {
         (self.ports_of(subscriber.into()).map(|it| it.address()))
             .or_else(|| self.whole_address_of(subscriber))
             .or_else(|| Some(*forwards.next()?.1.external.ip()))
+    }
+
+    /// Of a subscriber's forwards and its address of 1:1 NAT. It is the same on every node, and never zero.
+    pub fn digest_for(&self, subscriber: Ipv4Addr) -> u32 {
+        let forwards =
+            self.forwards[Side::Inside as usize].range((subscriber, 0, 0)..=(subscriber, u8::MAX, u16::MAX));
+        let words = forwards.flat_map(|(_, it)| {
+            [
+                word_for(it.protocol as u8, it.external),
+                u64::from(it.inside.port()) << 16 | u64::from(it.further_ports()),
+            ]
+        });
+        let whole = self.whole_address_of(subscriber).map_or(0, |it| it.to_bits().into());
+        let digest = words
+            .chain([whole])
+            .fold(1u64, |sum, word| (sum.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        (digest >> 32) as u32 | 1
     }
 
     /// A subscriber's own part of a deterministic layout.

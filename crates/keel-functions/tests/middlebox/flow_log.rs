@@ -180,3 +180,25 @@ fn it_is_refused_without_a_log() {
         "{error}"
     );
 }
+
+/// A connection on the ports of a flow that has yet to be rejudged is that flow's subscriber's, whose class may log.
+#[test]
+fn no_connection_opens_without_room_for_its_event_while_its_prefix_is_cut_anew() {
+    let file = |prefix: &str, classes: &str| {
+        with_prefixes(prefix, &format!("{LOG}\nflows.max = 40\nlog.backlog = 2\n{classes}"))
+    };
+    let (client, mut rig) = (v6::home(7, 9, 5000), Rig::<Wide>::in_layout(1, &file(HOMES, "")));
+    rig.send(Side::Inside, &v6::tcp(&wire::Tcp::syn(0), client, v6::SERVER)).unwrap();
+    rig.send(Side::Outside, &v6::tcp(&wire::Tcp::syn(0).ack(1), v6::SERVER, client)).unwrap();
+    rig.send(Side::Inside, &v6::tcp(&wire::Tcp::at(1).ack(1), client, v6::SERVER)).unwrap();
+    rig.send(Side::Outside, &v6::tcp(&wire::Tcp::rst(1), v6::SERVER, client)).unwrap();
+    rig.apply(&file(&HOMES.replace("100::", "200::"), ""));
+    let first = std::net::Ipv6Addr::from_bits(client.ip().to_bits() >> 72 << 72);
+    let class =
+        format!("subscribers.classes = [{{ name = 'a', prefixes = ['{first}/64'], log_flows = true }}]");
+    rig.apply(&file(&HOMES.replace("56", "64"), &class));
+    (1..20).for_each(|port| _ = rig.send(Side::Inside, &v6::udp(v6::home(7, 9, port), v6::SERVER)).unwrap());
+    (0..100).for_each(|home| _ = rig.send(Side::Inside, &v6::udp(v6::home(home, 1, 1), v6::SERVER)));
+    let again = v6::tcp(&wire::Tcp::syn(900_000_000), client, v6::SERVER);
+    assert_eq!(rig.send(Side::Inside, &again).err(), Some(TableFull));
+}

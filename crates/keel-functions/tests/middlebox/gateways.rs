@@ -467,3 +467,70 @@ fn so_it_does_if_the_server_calls_from_another_fixed_port() {
         assert_eq!((client.transfer(6000, first), client.control.rig.records().len()), (external, records));
     }
 }
+
+#[test]
+fn an_invitation_gets_no_port_that_its_server_has_in_time_wait() {
+    let mut client = Client::new("nat.port_block = 4\nnat.block_limit = 1");
+    let first = client.transfer(6000, 1000);
+    let rig = &mut client.control.rig;
+    let others = [1, 2].map(|port| {
+        let (from, to) = (with_port(CLIENT, port), with_port(STRANGER, 80));
+        crate::reclaim::open(rig, from, to).unwrap();
+        let last = crate::reclaim::nearly_close(rig, from, to);
+        rig.outbound(&last).unwrap()
+    });
+    let second = client.transfer(6001, 1000);
+    assert!(others.contains(&second), "{second} is {first} again");
+    // Nor once other connections have had that port.
+    let rig = &mut client.control.rig;
+    for port in 3..=5 {
+        let (from, to) = (with_port(CLIENT, port), with_port(STRANGER, 80 + port));
+        crate::reclaim::open(rig, from, to).unwrap();
+        let last = crate::reclaim::nearly_close(rig, from, to);
+        rig.outbound(&last).unwrap();
+    }
+    assert!(![first, second].contains(&client.name(6002)));
+}
+
+#[test]
+fn a_call_to_a_forwarded_data_port_needs_no_room_among_the_callers_however_the_last_one_ended() {
+    let forward =
+        crate::forwards::listing(&[("tcp", crate::forwards::external(81), with_port(CLIENT, 6000))]);
+    for (ending, later) in [(2, 900_000), (2, 500), (1, 900_000), (0, 900_000_000)] {
+        let mut client = Client::new(&format!("{forward}subscribers.flow_limit = 10"));
+        (1..=5).for_each(|port| _ = client.control.rig.open(with_port(CLIENT, port)).unwrap());
+        for first in [1000, later] {
+            let external = client.name(6000);
+            client.connect(6000, external, first, &[Tcp::fin as fn(u32) -> Tcp, Tcp::at][..ending]);
+        }
+    }
+}
+
+#[test]
+fn a_tftp_request_is_answered_though_its_flow_is_older_than_the_gateway_or_has_lost_its_forward() {
+    let forward = crate::forwards::listing(&[("udp", crate::forwards::external(81), CLIENT)]);
+    for (before, after) in
+        [(String::new(), ON.to_owned()), (forward + ON, crate::forwards::listing(&[]) + ON)]
+    {
+        let mut rig = Rig::new(&before);
+        rig.outbound(&udp(CLIENT, TFTP)).unwrap();
+        rig.apply(&after);
+        for transfer in [1000, 1001].map(|port| with_port(SERVER, port)) {
+            let external = rig.outbound(&udp(CLIENT, TFTP)).unwrap();
+            assert_eq!(rig.inbound(&udp(STRANGER, external)), Err(NoFlow));
+            assert_eq!(rig.inbound(&udp(transfer, external)), Ok(CLIENT), "{before}");
+            rig.take_over();
+            assert_eq!(rig.outbound(&udp(CLIENT, transfer)), Ok(external));
+        }
+        wait(&mut rig, 440);
+        assert!(rig.records().iter().all(|it| !it.is_flow() && !it.holds_port()));
+    }
+}
+
+#[test]
+#[should_panic = "the client must send the rest again"]
+fn open_bug_several_commands_in_one_segment_pass_together() {
+    let commands = String::from_iter((6000..6008).map(|port| format!("EPRT |1|100.64.0.7|{port}|\r\n")));
+    let (_, edited) = Control::new(ON).say(1, &commands).unwrap();
+    assert_eq!(edited.matches("|\r\n").count(), 8, "the client must send the rest again");
+}

@@ -187,3 +187,23 @@ fn the_rate_holds_for_connections_that_replace_each_other_on_one_port() {
         assert_eq!(syn(&mut rig, 101), PASS);
     }
 }
+
+#[test]
+fn a_subscriber_that_has_more_blocks_than_a_new_limit_keeps_to_its_ports_and_gives_the_others_back() {
+    let layout = "nat.pools = [{ name = 'a', addresses = ['198.18.1.0/31'] }]
+        subscribers.classes = [{ name = 'a', prefixes = ['100.64.0.0/30'], pool = 'a', deterministic = [\
+        { inside = '100.64.0.0/30', external = '198.18.1.0/31', first_port = 2004, ports = 4 }] }]";
+    for (class, own_blocks) in [("", 0), (layout, 1)] {
+        let limited = |limit| format!("nat.port_block = 4\nnat.block_limit = {limit}\n{class}");
+        let mut rig = Rig::new(&limited(3));
+        let ports = Vec::from_iter((1..).map_while(|port| rig.open(subscriber(1, port)).ok()));
+        assert_eq!(ports.len(), 4 * (3 + own_blocks));
+        rig.apply(&limited(1));
+        // One flow is left in each block.
+        rig.end_flows(|it| it.external().port() % 4 != 0);
+        rig.wait(121.0);
+        rig.wait(1.0);
+        let opened = (100..).map_while(|port| rig.open(subscriber(1, port)).ok()).count();
+        assert_eq!(opened, 1 + 3 * own_blocks, "{class}");
+    }
+}

@@ -433,3 +433,36 @@ fn the_flow_of_a_peer_has_a_whole_timeout_and_so_does_not_seem_silent() {
     let flow = crate::rig::explain(&mut rig, Outside, &udp(SERVER, own)).flow.unwrap();
     assert!(flow.expires_in_ms > 299_000);
 }
+
+#[test]
+fn nat_pmp_is_not_told_the_port_of_another_clients_mapping_on_a_former_address() {
+    const POOL: &str = "nat.pool = ['198.18.0.0/30']\n";
+    let mut rig = Rig::new(&format!("{ON}{POOL}"));
+    let (own, _) = granted(&mut rig, &map(CLIENT, 0, 120)).unwrap();
+    rig.apply(&format!("{ON}{POOL} nat.exclude = ['{}']", own.ip()));
+    assert_ne!(pmp_address(&mut rig, CLIENT).0, *own.ip());
+    assert_eq!(pmp_map(&mut rig, CLIENT, 60).0, NOT_AUTHORIZED);
+}
+
+#[test]
+fn the_epoch_begins_again_when_a_forward_goes_that_was_granted_as_a_mapping() {
+    let forward = |port| {
+        format!(
+            "{ON}nat.forwards = [{{ protocol = 'udp', external = '198.18.0.1:{port}', inside = '{CLIENT}' }}]"
+        )
+    };
+    for (asked_for, next, goes_on) in [
+        (CLIENT, ON.to_owned(), false),
+        (CLIENT, forward(54), false),
+        (CLIENT, forward(53) + "\ntimeouts.udp_s = 99", true),
+        (with_port(CLIENT, 6000), ON.to_owned(), true),
+    ] {
+        let mut rig = Rig::new(&forward(53));
+        assert_eq!(pmp_map(&mut rig, asked_for, 7000).0, 0);
+        wait(&mut rig, 20);
+        rig.apply(&next);
+        assert_eq!(pmp_address(&mut rig, CLIENT).1 >= 20, goes_on, "{next}");
+        wait(&mut rig, 5);
+        assert!(pmp_address(&mut rig, CLIENT).1 >= 5);
+    }
+}

@@ -745,3 +745,34 @@ fn the_last_customers_ports_do_not_use_up_the_next_ones_block_limit() {
         assert!(new.iter().all(|it| !old.contains(it)));
     }
 }
+
+#[test]
+fn nor_does_the_block_that_a_customer_has_had_in_their_place_use_up_that_of_the_next() {
+    use crate::reclaim::{nearly_close, open};
+
+    for kind in ["", FULL_CONE] {
+        let mut line = Line::new(&format!("{ROOM}\nnat.port_block = 4\nnat.block_limit = 1\n{kind}"));
+        let mut ports = 1..;
+        let mut visit = |line: &mut Line, count| {
+            let opened = ports.by_ref().take(count).filter(|&port| {
+                let (from, to) = (wire::with_port(CLIENT, port), wire::with_port(wire::SERVER, port));
+                open(&mut line.rig, from, to).is_ok() && {
+                    let last = nearly_close(&mut line.rig, from, to);
+                    line.rig.outbound(&last).is_ok()
+                }
+            });
+            opened.count()
+        };
+        line.tell(1, Start, 0);
+        visit(&mut line, 3);
+        line.tell(1, Stop, 3);
+        for customer in 2..=5 {
+            line.tell(customer, Start, 0);
+            assert_eq!(visit(&mut line, 3), 3, "customer {customer} {kind}");
+            (0..13).for_each(|_| line.wait(10));
+            assert_eq!(visit(&mut line, 12), 12, "customer {customer} {kind}");
+            assert_eq!(line.rig.records().iter().filter(|it| it.holds_port()).count(), 4);
+            line.tell(customer, Stop, 133);
+        }
+    }
+}

@@ -108,14 +108,26 @@ impl Judge {
         }
     }
 
-    /// Whether the port that a packet is for has sent a request to port 69 of its source within the last minute.
-    pub(super) fn has_asked_tftp_server(&self, packet: &Packet) -> Answer {
-        let request = self.live().find(|it| {
+    /// The flow from the port that a packet is for to port 69 of its source.
+    fn tftp_request(&self, packet: &Packet) -> Option<&Flow> {
+        self.live().find(|it| {
             (it.ends.protocol, it.opener, it.external) == (Protocol::Udp, Inside, packet.to)
                 && (packet.protocol, it.ends.remote) == (Protocol::Udp, (packet.from.ip(), 69).into())
                 && self.terms.class(&it.ends).gateways.contains(&Gateway::Tftp)
-        });
-        match request.map(|it| (self.now - it.used_at, it.deadline - it.used_at - self.timeout(it))) {
+        })
+    }
+
+    /// The same, if it is older than the gateway or has lost its forward. The server's answer then takes its place.
+    pub(super) fn request_with_no_port_to_share(&self, packet: &Packet) -> Option<Flow> {
+        self.tftp_request(packet).filter(|it| self.invites_again(it) == Answer::No).cloned()
+    }
+
+    /// Whether that has had a request within the last minute.
+    pub(super) fn has_asked_tftp_server(&self, packet: &Packet) -> Answer {
+        match self
+            .tftp_request(packet)
+            .map(|it| (self.now - it.used_at, it.deadline - it.used_at - self.timeout(it)))
+        {
             // Its timeout has changed since, or its server has prolonged it while the gateway was off.
             Some((_, shift)) if shift.abs() > 0.001 => Answer::Maybe,
             Some((..58.0, _)) => Answer::Yes,

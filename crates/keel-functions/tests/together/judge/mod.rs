@@ -344,7 +344,13 @@ impl Judge {
                 prefix.is_none_or(is_offered),
                 "a new flow comes by a NAT64 prefix that has been removed"
             );
-            self.open(Outside, ends, (packet.to, port), prefix, packet.segment);
+            let has_slept = self.sleepers().any(|it| (it.ends, it.external) == (ends, packet.to));
+            let request = self.request_with_no_port_to_share(&packet).filter(|_| !has_slept);
+            self.flows.retain(|it| {
+                request.as_ref().is_none_or(|request| it.rest.is_some() || it.ends != request.ends)
+            });
+            let opener = if request.is_some() { Inside } else { Outside };
+            self.open(opener, ends, (packet.to, port), prefix, packet.segment);
             invitation.inspect(|&at| self.take_invitation(at));
         }
     }

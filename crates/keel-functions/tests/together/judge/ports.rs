@@ -151,6 +151,10 @@ impl Judge {
             };
             return Invitation { ends: Ends { remote: packet.from, ..its }, port, holds };
         }
+        if let Some(Flow { ends: its, port, .. }) = self.request_with_no_port_to_share(packet) {
+            let holds = self.has_asked_tftp_server(packet);
+            return Invitation { ends: Ends { remote: packet.from, ..its }, port, holds };
+        }
         match self.terms.forward_at(Side::Outside, packet.protocol, packet.to) {
             Some(it) => Invitation {
                 ends: Ends { inside: it.inside.into(), ..ends },
