@@ -1,7 +1,7 @@
 //! No round of a worker may touch more records than a bound that depends only on its packets, whatever its tables hold.
 //!
 //! The scenes have room to spare, and so search for nothing. Here the tables are full, and a fault puts all their flows to sleep. New flows
-//! then keep coming: while no sleeper can give way since its port has yet to rest, and afterwards. This runs without callgrind.
+//! then keep coming: while no sleeper can give way since its port has yet to rest, and afterwards, until the sleep ends. This runs without callgrind.
 
 use std::time::Duration;
 
@@ -72,6 +72,8 @@ fn play(shards: u16, flows: usize) -> Result<[u64; 2]> {
     run.until(filled + TIMEOUT + REST + 3 * STALL, BURST)?;
     let [sent, late] = run.until(filled + TIMEOUT + REST + 6 * STALL, BURST)?;
     ensure!(late > sent / 2, "only {late} of {sent} new flows have taken the room of sleepers");
+    run.until(began + 2 * TIMEOUT + 8 * STALL, 0)?;
+    ensure!(run.most.iter().all(|&it| it > 0), "nothing was searched for, or no sleep has ended");
     Ok(run.most)
 }
 
