@@ -534,3 +534,20 @@ fn open_bug_several_commands_in_one_segment_pass_together() {
     let (_, edited) = Control::new(ON).say(1, &commands).unwrap();
     assert_eq!(edited.matches("|\r\n").count(), 8, "the client must send the rest again");
 }
+
+/// A proxy against floods of SYNs first answers with a wrong number, to draw an RST. Or it answers with a cookie, and the server again.
+#[test]
+fn a_control_connection_is_read_after_a_proxys_answer() {
+    for (first_answer, reply) in
+        [(Tcp::syn(77).ack(500_000), Some(Tcp::rst(500_000))), (Tcp::syn(900_000).ack(1), None)]
+    {
+        let mut rig = Rig::new(ON);
+        let external = rig.outbound(&Tcp::syn(0).between(CLIENT, FTP)).unwrap();
+        rig.send(Outside, &first_answer.between(FTP, external)).unwrap();
+        reply.inspect(|it| _ = rig.outbound(&it.between(CLIENT, FTP)));
+        let mut control = Control::open(rig, |tcp, data| with_data(&tcp.between(CLIENT, FTP), data));
+        let (at, edited) = control.say(1, PORT).unwrap();
+        assert_eq!((at, control.acknowledge(1 + edited.len())), (1, 1 + PORT.len()));
+        assert_eq!(control.call(DATA, named(&edited)), Ok(with_port(CLIENT, 6000)));
+    }
+}

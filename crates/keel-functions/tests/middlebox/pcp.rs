@@ -466,3 +466,17 @@ fn the_epoch_begins_again_when_a_forward_goes_that_was_granted_as_a_mapping() {
         assert!(pmp_address(&mut rig, CLIENT).1 >= 5);
     }
 }
+
+#[test]
+#[should_panic = "new flows leave from the excluded address"]
+fn open_bug_a_mapped_ports_new_flows_leave_an_excluded_address() {
+    let stay = ["per-flow", "endpoint-independent"].map(|kind| {
+        let settings = format!("{ON}nat.pool = ['198.18.0.0/30']\nnat.mapping = '{kind}'\n");
+        let mut rig = Rig::new(&settings);
+        (kind == "per-flow").then(|| granted(&mut rig, &map(CLIENT, 0, 7200)).unwrap());
+        let own = rig.open(CLIENT).unwrap();
+        rig.apply(&format!("{settings}nat.exclude = ['{}']", own.ip()));
+        rig.outbound(&udp(CLIENT, stranger(9))).unwrap().ip() == own.ip()
+    });
+    assert_eq!(stay, [false; 2], "new flows leave from the excluded address");
+}
