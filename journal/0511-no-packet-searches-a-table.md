@@ -50,5 +50,17 @@ One run each, on the `quick` programs.
 | The same while 2,048 homes that are out of ports send 2,500 SYNs a second | 49 to 71% | 0 |
 | Callers of live ports that are dropped, in shards of a million sleepers | Up to three in four | 0 of 3,120 |
 
+## The workloads and the bound
+`make count` checks the bound with a million flows in a shard, and with a hundred shards: a round of 256 packets read at most 21,816 and 14,419 records.
+
+The three workloads without room were each run with the `quick` programs on VXLAN, and with all nodes, etcd and the generator on four CPUs of a busy machine. None had a breach. None passed either: all missed `p99_ms`, and two were void since the generator was late. They have yet to be run on CPUs of their own.
+
+| | New flows refused | Packets lost, but for the kill | Longest loss | Longest outage |
+|---|---|---|---|---|
+| `out-of-ports.toml` | 37% | 0 | 29 ms | 29 ms |
+| `full-table.toml` | 18% | 0 | 44 ms | 122 ms |
+| `full-pool.toml`, twice | 45% | 0 | 38 and 132 ms | 324 and 492 ms, of late packets |
+| `full-table.toml` with shared mappings | 73% | 0.48% | 148 ms | [3.9 s](bugs/full-table-of-shared-mappings-overloads-survivors.md) |
+
 ## Left
 A sleeper is still looked at every 5 s, so expiry has 200,000 looks a second for each million. They are paced with the other alarms, and no verdict depends on them any more.

@@ -298,7 +298,12 @@ impl Judge {
                 return;
             }
             Some((_, flow)) => {
-                Invitation { ends: flow.ends, port: flow.port, holds: self.invites_again(&flow) }
+                // An FTP server's invitation outlasts its port's forward.
+                let is_invited = self
+                    .ftp_invitation(&packet)
+                    .is_some_and(|at| self.flows[at].ends.inside == flow.ends.inside);
+                let holds = self.invites_again(&flow).max(is_invited.into());
+                Invitation { ends: flow.ends, port: flow.port, holds }
             }
             None => self.invitation(&packet),
         };
