@@ -24,6 +24,9 @@ const QUEUE: usize = 256;
 /// Less than a command waits. The work is still done, if the disk ever answers.
 const PATIENCE: Duration = Duration::from_millis(1500);
 
+/// Read-only keys add nothing to a file of this size. Its disk also has what the node needs to start.
+const MOST_FOR_READERS: u64 = 1 << 30;
+
 type Work = Box<dyn FnOnce(&Path) + Send>;
 
 /// The way to its thread. A disk may hang, and must not take the main thread with it.
@@ -78,7 +81,11 @@ fn append(path: &Path, entry: &AuditEntry) -> io::Result<()> {
         _ = fchown(&file, Some(folder.uid()), Some(folder.gid()));
     }
     let mut last = *b"\n";
-    if let Some(at) = file.metadata()?.len().checked_sub(1) {
+    let len = file.metadata()?.len();
+    if entry.reader.is_some() && len >= MOST_FOR_READERS {
+        return Err(io::Error::other("it takes no more from read-only keys until it is rotated"));
+    }
+    if let Some(at) = len.checked_sub(1) {
         file.read_exact_at(&mut last, at)?;
     }
     // A line that a crash has cut short must not spoil this one.
@@ -103,6 +110,20 @@ fn read(path: &Path, most: usize) -> io::Result<Vec<AuditEntry>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_read_only_key_cannot_fill_the_disk() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let by = |reader: Option<&str>| AuditEntry {
+            time: Timestamp::UNIX_EPOCH,
+            from: [192, 0, 2, 1].into(),
+            reader: reader.map(str::to_owned),
+            invocation: Invocation { id: 1, user: String::new(), command: "who".to_owned() },
+        };
+        file.as_file().set_len(MOST_FOR_READERS - 1).unwrap();
+        let is_stored = [Some("eve"), Some("eve"), None].map(|it| append(file.path(), &by(it)).is_ok());
+        assert_eq!(is_stored, [true, false, true]);
+    }
 
     #[test]
     fn a_line_that_was_cut_short_costs_no_other() {

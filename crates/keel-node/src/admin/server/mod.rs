@@ -21,6 +21,8 @@ use super::messages::{Request, Response};
 
 /// Of clients that have the key.
 const CONNECTIONS: usize = 64;
+/// Those of read-only keys have places of their own, so that no number of them holds up the nodes or an operator.
+const READERS: usize = 32;
 /// For the first request, which shows that the client has the key.
 const FIRST_REQUEST: Duration = Duration::from_secs(2);
 /// For later ones. The client may be writing to a pager.
@@ -52,7 +54,7 @@ pub async fn serve(
     me: Identity,
     responder: impl Responder,
 ) {
-    let (places, mut lobby) = (Places::new(CONNECTIONS), Lobby::new(1));
+    let (places, mut lobby) = ([CONNECTIONS, READERS].map(Places::new), Lobby::new(1));
     loop {
         let Ok((stream, from)) = listener.borrow().accept().await else {
             // Out of descriptors, most likely. Trying again at once would only spin.
@@ -67,6 +69,7 @@ pub async fn serve(
             {
                 let caller = Caller { address: from.ip(), reader: connection.reader.clone() };
                 tokio::spawn(async move {
+                    let places = &places[usize::from(caller.reader.is_some())];
                     converse(connection, caller, request, &places.take().await, &responder).await
                 });
             }

@@ -171,3 +171,28 @@ async fn clients_whose_fins_are_hidden_do_not_keep_their_places() {
     assert!(gone[0].ask(&Request::Status).await.is_err());
     gone.last_mut().unwrap().ask(&Request::Status).await.unwrap();
 }
+
+/// It never answers a read-only key, as if each of its searches took minutes.
+#[derive(Clone)]
+struct SlowForReaders;
+
+impl Responder for SlowForReaders {
+    async fn respond(&self, caller: &Caller, _: Request) -> Option<Response> {
+        if caller.reader.is_some() { std::future::pending().await } else { Some(Response::Flows(None)) }
+    }
+}
+
+#[tokio::test]
+async fn read_only_keys_take_no_places_from_the_nodes() {
+    let ((listener, address), mut searches) = (listen().await, Vec::new());
+    tokio::spawn(serve(listener, key("a").keys, identity(address), SlowForReaders));
+    let keys = key("a").keys.file_for(&"eve".parse().unwrap()).unwrap().parse().unwrap();
+    let reader = Credentials { keys, ..key("a") };
+    for _ in 0..2 * CONNECTIONS {
+        let mut client = Connection::connect(address, &reader).await.unwrap();
+        assert!(timeout(Duration::from_millis(5), client.ask(&Request::Status)).await.is_err());
+        searches.push(client);
+    }
+    let mut node = Connection::connect(address, &key("a")).await.unwrap();
+    timeout(Duration::from_secs(30), node.ask(&Request::Status)).await.expect("it got no place").unwrap();
+}
