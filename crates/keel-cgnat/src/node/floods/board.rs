@@ -20,6 +20,9 @@ const NAMED: usize = 3;
 /// The metrics have so many addresses at most, from this rate on. Every address is scanned, and each label is a series.
 const IN_METRICS: (usize, u64) = (10, 100);
 
+/// Dropped packets a second.
+pub(super) type Rates = BTreeMap<SubscriberName, u64>;
+
 #[derive(Clone)]
 pub(in crate::node) struct Board {
     warn_pps: u64,
@@ -28,8 +31,10 @@ pub(in crate::node) struct Board {
 
 #[derive(Default)]
 pub(super) struct State {
-    /// Dropped packets a second, in the last counts. The newest is first.
-    rates: VecDeque<BTreeMap<SubscriberName, u64>>,
+    /// This node's, in the last count.
+    own: Rates,
+    /// With the other nodes' [parts](super::spread), in the last counts. The newest is first.
+    rates: VecDeque<Rates>,
     pub blackholes: Blackholes,
     /// What keeps the node from defending an address.
     pub troubles: Vec<String>,
@@ -42,18 +47,18 @@ impl State {
         let is_sustained = |address| {
             self.rates.iter().filter(|it| it.get(address).is_some_and(reaches)).count() == SUSTAINED
         };
-        self.worst()
+        worst_first(self.rates.front())
             .iter()
             .filter(|(address, _)| is_sustained(address))
             .filter_map(|it| it.0.id().ipv4())
             .collect()
     }
+}
 
-    fn worst(&self) -> Vec<(SubscriberName, u64)> {
-        let mut rates = Vec::from_iter(self.rates.front().cloned().unwrap_or_default());
-        rates.sort_by_key(|&(_, pps)| Reverse(pps));
-        rates
-    }
+fn worst_first(rates: Option<&Rates>) -> Vec<(SubscriberName, u64)> {
+    let mut rates = Vec::from_iter(rates.cloned().unwrap_or_default());
+    rates.sort_by_key(|&(_, pps)| Reverse(pps));
+    rates
 }
 
 impl Board {
@@ -65,17 +70,19 @@ impl Board {
         self.state.lock().expect("nothing panics under this lock")
     }
 
-    pub(super) fn set_rates(&self, rates: BTreeMap<SubscriberName, u64>) {
-        let kept = &mut self.state().rates;
-        kept.push_front(rates);
-        kept.truncate(SUSTAINED);
+    pub(super) fn set_rates(&self, own: Rates, at_peers: Vec<(SubscriberName, u64)>) {
+        let (mut state, mut rates) = (self.state(), own.clone());
+        at_peers.into_iter().for_each(|(address, pps)| *rates.entry(address).or_default() += pps);
+        state.own = own;
+        state.rates.push_front(rates);
+        state.rates.truncate(SUSTAINED);
     }
 
     /// With the `most` addresses that are worst off.
     pub fn report(&self, most: usize) -> FloodReport {
         let state = self.state();
         FloodReport {
-            rates: state.worst().into_iter().take(most).collect(),
+            rates: worst_first(Some(&state.own)).into_iter().take(most).collect(),
             holds: state.blackholes.list(Instant::now()),
         }
     }
@@ -88,7 +95,8 @@ impl Board {
 
     pub fn add_to(&self, status: &mut FunctionStatus) {
         let FloodReport { rates, holds } = self.report(usize::MAX);
-        let flooded = rates.iter().take_while(|&&(_, pps)| pps >= self.warn_pps);
+        let in_all = worst_first(self.state().rates.front());
+        let flooded = in_all.iter().take_while(|&&(_, pps)| pps >= self.warn_pps);
         let (announced, resting): (Vec<&Hold>, _) = holds.iter().partition(|it| !it.left.is_zero());
         let warnings = [
             list(flooded.map(|(address, pps)| format!("{address} ({pps} a second)")))
@@ -130,4 +138,22 @@ pub(super) fn list(mut items: impl Iterator<Item = impl Display>) -> Option<Stri
         0 => named,
         more => format!("{named} and {more} more"),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_that_is_spread_over_the_nodes_counts_whole_and_is_reported_once() {
+        let (board, address, mut status) =
+            (Board::new(50_000), Ipv4Addr::new(198, 18, 0, 9), FunctionStatus::default());
+        for _ in 0..SUSTAINED {
+            board.set_rates([(address.into(), 20_000)].into(), vec![(address.into(), 20_000); 2]);
+        }
+        board.add_to(&mut status);
+        assert_eq!(board.state().flooded(50_000), [address]);
+        assert!(status.troubles[0].contains("(60000 a second)"));
+        assert_eq!(board.report(9).rates, [(address.into(), 20_000)]);
+    }
 }

@@ -4,12 +4,14 @@ mod blackholes;
 mod board;
 mod callers;
 mod defence;
+mod spread;
 mod traces;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use keel_functions::{Layout, Middlebox};
+use keel_node::admin::Credentials;
 use keel_node::node::Handle;
 use keel_state::Engine;
 use tokio::time::sleep;
@@ -23,12 +25,14 @@ const COUNT_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) fn start<L: Layout>(config: &Config, node: &Handle) -> Board {
     let board = Board::new(config.floods.warn_pps.get().into());
-    tokio::spawn(watch::<L>(node.clone(), board.clone()));
+    let least_pps =
+        config.floods.blackhole.iter().map(|it| it.pps).fold(config.floods.warn_pps, Ord::min).get().into();
+    tokio::spawn(watch::<L>(node.clone(), board.clone(), config.credentials(), least_pps));
     tokio::spawn(Defence::new(config, node.clone(), board.clone()).run::<L>());
     board
 }
 
-async fn watch<L: Layout>(node: Handle, board: Board) {
+async fn watch<L: Layout>(node: Handle, board: Board, credentials: Credentials, least_pps: u64) {
     let (mut callers, mut counted_at) = (Callers::default(), vec![Instant::now(); node.workers()]);
     loop {
         sleep(COUNT_EVERY).await;
@@ -42,7 +46,8 @@ async fn watch<L: Layout>(node: Handle, board: Board) {
             add_rates(&mut by_address, counts.by_address, seconds);
             callers.note((&node, worker), &shards, counts.refused_callers, seconds);
         }
-        board.set_rates(by_address);
+        let at_peers = spread::at_peers(&node, &credentials, &by_address, least_pps).await;
+        board.set_rates(by_address, at_peers);
         callers.make_room::<L>(&node).await;
     }
 }
