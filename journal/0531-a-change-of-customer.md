@@ -53,6 +53,8 @@ Three nodes with 1.7 million idle flows each, on four CPUs, in the `quick` profi
 
 ## What is left
 
+[Later work](0641-a-late-change-of-customer.md) has mended most of this.
+
 `former_timeouts` stays. A late message must spare a flow that the subscriber has used since, as the manual promises, and only the deadline says that. It must also work on an owner that is newer than the change.
 The time of opening now overrules it in one direction: a flow that this owner opened after the change is never ended. A flow that only its far end keeps busy still outlives a late Stop, until the next prompt Start.
 To tell that apart takes the time of the subscriber's last packet, which every outbound packet would have to write and replicate.

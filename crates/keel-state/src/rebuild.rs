@@ -24,12 +24,13 @@ impl<R: Record, D: Derived<R>> Rebuild<R, D> {
         Self { shard, store, reached: Slot(0), applied: log.end() }
     }
 
-    /// Applies the batches that the log has gained. Returns false if the rebuild must be given up, as when the copy has undone
+    /// Applies the batches that the log of the `source` has gained. Returns false if the rebuild must be given up, as when the copy has undone
     /// a batch that was applied here.
-    pub fn follow(&mut self, log: &Log) -> bool {
+    pub fn follow(&mut self, source: &Store<R, D>, log: &Log) -> bool {
         if log.best_match(self.applied) != self.applied {
             return false;
         }
+        self.store.date_changes_as(source);
         log.changes_after(self.applied.seq).for_each(|changes| redo(changes, &mut self.store, self.reached));
         self.applied = log.end();
         self.store.damage().is_none()
@@ -38,6 +39,7 @@ impl<R: Record, D: Derived<R>> Rebuild<R, D> {
     /// Copies up to `most` more records from a table that is just what the [followed](Self::follow) log says. Stops at
     /// one that is damaged, which `source` then knows.
     pub fn copy(&mut self, source: &mut Store<R, D>, most: usize) {
+        self.store.date_changes_as(source);
         let mut records = source.records_from(self.reached).peekable();
         for _ in 0..most {
             let Some((slot, record)) = records.next_if(|&(slot, _)| source.is_intact(slot)) else { break };

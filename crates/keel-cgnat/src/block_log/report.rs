@@ -82,12 +82,16 @@ impl Report {
             XxHash3_64::oneshot(&postcard::to_allocvec(parts).expect("they are texts")) as u32
         };
         let session = digest(&[&self.nas, &self.session, &self.account]);
+        // A stamp is rounded down, so a delay that agrees with it is the more exact.
+        let (by_delay_ms, earliest_ms) = (self.time.as_millisecond(), *self.times_ms().start());
+        let is_by_delay =
+            says_delay && by_delay_ms < came_ms && by_delay_ms - earliest_ms <= keel_functions::ROUNDING_MS;
         Some(SessionReport {
             event,
             session,
             // Two sessions without a name may be two customers'.
             account: if self.account.is_empty() { session } else { digest(&[&self.account]) },
-            time_ms: *self.times_ms().start(),
+            time_ms: if is_by_delay { by_delay_ms } else { earliest_ms },
             is_dated: says_delay || self.nas_time.is_some(),
             came_ms,
             stamp_s: self.nas_time.map(|it| it.as_second() as u32),
@@ -170,5 +174,29 @@ mod tests {
             let lines = reports.iter().flat_map(Report::lines);
             lines.map(|(file, line)| format!("{file}: {}", String::from_utf8(line).unwrap())).collect()
         });
+    }
+
+    #[test]
+    fn a_delay_is_preferred_only_to_a_stamp_that_agrees_with_it() {
+        let at = |ms| Timestamp::from_millisecond(ms).unwrap();
+        let time_of = |delay_ms: i64, stamp_ms| {
+            let [account, session, nas] = Default::default();
+            let (time, nas_time) = (at(60_700 - delay_ms), Some(at(stamp_ms)));
+            let report = Report {
+                time,
+                event: Status::Stop,
+                subscriber: None,
+                account,
+                session,
+                nas,
+                nas_time,
+                session_s: None,
+            };
+            report.of_session(60_700, true).unwrap().time_ms
+        };
+        assert_eq!(
+            [time_of(2000, 58_000), time_of(0, 59_000), time_of(2000, 10_000)],
+            [58_700, 59_000, 10_000]
+        );
     }
 }

@@ -10,7 +10,6 @@ use keel_state::{Added, InPlace, KINDS, Plain, ShardTime, Side};
 use super::{Middlebox, nat64};
 use crate::identification::Reserved;
 use crate::plan::IdleTimeouts;
-use crate::silence::Silence;
 use crate::{Flow, Layout, Realm, former, kinds, nat};
 
 type Forwarder<L, K> = fn(&Middlebox<L>, &mut Flow<K>, &IdleTimeouts, ShardTime, &mut [u8]) -> bool;
@@ -85,7 +84,9 @@ impl<L: Layout> Middlebox<L> {
         };
         // If the policy has shortened the timeout, the flow's alarm must be set again.
         let prolonged_ms = u32::try_from(deadline.millis_since(flow.deadline)).ok()?;
-        if !flow.expects(side, transport, *len) {
+        if !flow.expects(side, transport, *len)
+            || kind == Ordinary::Datagram && side == Side::Inside && flow.is_due_to_be_heard(now)
+        {
             return None;
         }
         // The record does not count this packet yet.
@@ -241,9 +242,15 @@ impl<L: Layout> Middlebox<L> {
             _ if protocol == Protocol::Tcp => {}
             Side::Inside => {}
             Side::Outside if side == Side::Inside || flow.packets() == 0 => {
-                *flow.silence_mut() = Silence::new(now)
+                *flow.silence_mut() = flow.silence().anew(now)
             }
             Side::Outside => flow.silence_mut().packets = flow.silence().packets.saturating_add(1),
+        }
+        if protocol != Protocol::Tcp
+            && (side == Side::Inside && flow.is_due_to_be_heard(now)
+                || flow.packets() == 0 && self.tells_customers_apart())
+        {
+            flow.note_heard(now);
         }
         flow.count(side, headers.len as usize);
         flow.deadline = deadline;

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
 
+use keel_packet::Protocol;
 use keel_state::{Bookmark, Side, Slot};
 
 use super::Middlebox;
@@ -13,7 +14,7 @@ use crate::mapping::{self, ForwardRecord, SharedPort};
 use crate::{Flow, FormerFlows, Layout, Narrow, ROUNDING_MS, State, SubscriberId};
 
 /// The calendar and the shard's clock are each rounded.
-const CLOCKS_MS: i64 = 4;
+const CLOCKS_MS: i64 = 6;
 /// The first ends flows, the second the callers that it had passed, and the third finds the ports that those have left.
 const MOST_PASSES: u8 = 3;
 
@@ -98,6 +99,12 @@ impl<L: Layout> Middlebox<L> {
         Some(())
     }
 
+    /// Whether a new flow is to note when its subscriber sends. An owner of format 16 would not go on with that.
+    #[inline(always)]
+    pub(super) fn tells_customers_apart(&self) -> bool {
+        self.plan.sessions_per_shard() > 0 && self.format.runtime >= 17
+    }
+
     /// Whether the record in `slot` is a flow or a lease that is to end.
     fn is_former(
         &self,
@@ -119,26 +126,38 @@ impl<L: Layout> Middlebox<L> {
         let ago_ms = |time_ms: i64| (self.calendar_ms as i64).saturating_sub(time_ms);
         let granted_ms =
             ForwardRecord::of(*record).lease().map(|it| i64::from(state.now().millis_since(it.granted)));
-        // It is known only of a flow that this copy has seen open.
-        let age_ms = granted_ms.or(state.age_ms(slot).map(i64::from));
+        let age = state.age(slot);
+        let age_ms = granted_ms.or(age.filter(|it| it.is_exact).map(|it| it.least_ms.into()));
         let is_later_than = |time_ms| age_ms.is_some_and(|it| it + CLOCKS_MS < ago_ms(time_ms));
+        let is_earlier_than = |time_ms| {
+            granted_ms.or(age.map(|it| it.least_ms.into())).is_some_and(|it| it > ago_ms(time_ms) + CLOCKS_MS)
+        };
         let is_silent_since = |time_ms| {
             !is_later_than(time_ms)
                 && granted_ms.unwrap_or_else(|| self.silent_ms(state, record)) >= ago_ms(time_ms).max(0)
         };
+        // The next customer cannot go on with a connection, but may send datagrams between the same ends.
+        let is_left_since = |time_ms| {
+            let is_unheard =
+                || record.unheard_ms(state.now()).is_some_and(|it| i64::from(it) > ago_ms(time_ms));
+            is_silent_since(time_ms)
+                || record.is_flow()
+                    && if record.is(Protocol::Tcp) { is_earlier_than(time_ms) } else { is_unheard() }
+        };
         match handover.former {
             FormerFlows::All => true,
             FormerFlows::SilentSince(time_ms) => is_silent_since(time_ms),
+            FormerFlows::LeftAt(time_ms) => is_left_since(time_ms),
             FormerFlows::Opened { from_ms: Some(from_ms), .. }
-                if age_ms.map_or_else(|| is_silent_since(from_ms), |it| it > ago_ms(from_ms) + CLOCKS_MS) =>
+                if is_earlier_than(from_ms) || age_ms.is_none() && is_silent_since(from_ms) =>
             {
                 false
             }
             // An earlier owner may have opened it for the next customer while the message waited.
             FormerFlows::Opened { until_ms, .. } if age_ms.is_none() && ago_ms(until_ms) > ROUNDING_MS => {
-                let is_silent = is_silent_since(until_ms);
-                handover.has_doubt |= !is_silent;
-                is_silent
+                let is_former = is_earlier_than(until_ms) || is_left_since(until_ms);
+                handover.has_doubt |= !is_former;
+                is_former
             }
             FormerFlows::Opened { until_ms, .. } => !is_later_than(until_ms),
         }

@@ -7,7 +7,6 @@ use keel_packet::{Endpoint, Headers, Protocol, Transport};
 use keel_state::{Side, Slot};
 
 use super::Middlebox;
-use crate::silence::Silence;
 use crate::tcp::Connection;
 use crate::{DropReason, Flow, Layout, State, flow};
 
@@ -61,7 +60,10 @@ impl<L: Layout> Middlebox<L> {
             flow.deadline = deadline;
         }
         if flow.opener() == Side::Outside && !flow.is(Protocol::Tcp) {
-            *flow.silence_mut() = Silence::new(state.now());
+            *flow.silence_mut() = flow.silence().anew(state.now());
+        }
+        if !flow.is(Protocol::Tcp) && flow.is_due_to_be_heard(state.now()) {
+            flow.note_heard(state.now());
         }
         state.update(slot, &flow);
         if wakes {

@@ -70,18 +70,18 @@ pub enum FormerFlows {
     #[serde(rename = "Opened@17")]
     #[allow(missing_docs)]
     Opened { from_ms: Option<i64>, until_ms: i64 },
+    /// Those that have been silent since this time, at which their customer surely left. Also the connections that were open then, and
+    /// the other flows on which only the far end has sent since.
+    #[serde(rename = "LeftAt@17")]
+    LeftAt(i64),
 }
 
 impl FormerFlows {
-    /// For a session that began at about this time.
-    fn before(began_ms: i64) -> Self {
-        Self::SilentSince(began_ms.saturating_sub(SECOND_MS))
-    }
-
     /// Whether to end these leaves none of the `others`, or only such as their [handover](crate::Handover::ended) could not place.
     fn covers(self, others: Self) -> bool {
         match (self, others) {
-            (Self::SilentSince(ours), Self::SilentSince(theirs)) => ours >= theirs,
+            (Self::SilentSince(ours) | Self::LeftAt(ours), Self::SilentSince(theirs))
+            | (Self::LeftAt(ours), Self::LeftAt(theirs)) => ours >= theirs,
             (Self::SilentSince(ours), Self::Opened { until_ms, .. }) => ours == until_ms,
             _ => self == Self::All || self == others,
         }
@@ -89,13 +89,22 @@ impl FormerFlows {
 
     /// As a node of that `format` would have it.
     fn in_format(self, format: Format) -> Self {
-        if format.runtime < 17 && matches!(self, Self::Opened { .. }) { Self::All } else { self }
+        match self {
+            Self::Opened { .. } if format.runtime < 17 => Self::All,
+            Self::LeftAt(time_ms) if format.runtime < 17 => Self::SilentSince(time_ms),
+            _ => self,
+        }
     }
 
     /// Flows from before a report's session, which are left by a customer of whom nothing has been heard.
     fn left_for(report: &SessionReport) -> Option<Self> {
-        (report.is_dated && report.age_s.is_some()).then(|| Self::before(report.began_ms()))
+        (report.is_dated && report.age_s.is_some()).then(|| Self::SilentSince(before(report.began_ms())))
     }
+}
+
+/// For a session that began at about this time.
+fn before(began_ms: i64) -> i64 {
+    began_ms.saturating_sub(SECOND_MS)
 }
 
 impl Session {
@@ -104,10 +113,11 @@ impl Session {
         known: Option<Self>,
         report: &SessionReport,
         ended: Option<FormerFlows>,
+        format: Format,
     ) -> (Self, Option<FormerFlows>) {
         let (session, former) = match known {
             None => (Self::begun_by(report, [0; _]), FormerFlows::left_for(report)),
-            Some(known) if known.id != report.session => match known.give_way_to(report) {
+            Some(known) if known.id != report.session => match known.give_way_to(report, format) {
                 Some(outcome) => outcome,
                 None => return known.outlast(report),
             },
@@ -127,19 +137,23 @@ impl Session {
         if report.event != SessionEvent::Stop {
             return (session, former);
         }
-        if !report.is_promptly_after(report.time_ms) {
-            return (session, Some(FormerFlows::SilentSince(report.time_ms.saturating_add(SECOND_MS))));
-        }
         // The flows from before a contested stay may be those of a customer who is still there.
         let from_ms = session.is_contested.then_some(session.stay.began_ms);
-        let former = FormerFlows::Opened { from_ms, until_ms: report.time_ms.saturating_add(ROUNDING_MS) };
-        // If it leaves any that may be this account's, the next one's Start must end them.
-        let leaves_some = from_ms.is_some() || matches!(ended, Some(FormerFlows::SilentSince(_)));
+        if !report.is_promptly_after(report.time_ms) {
+            let former = if from_ms.is_some() { FormerFlows::SilentSince } else { FormerFlows::LeftAt };
+            return (session, Some(former(report.time_ms.saturating_add(SECOND_MS))));
+        }
+        let until_ms = report.delayed_since_ms().unwrap_or(report.time_ms.saturating_add(ROUNDING_MS));
+        let former = FormerFlows::Opened { from_ms, until_ms };
+        // If it leaves any that may be this account's, the next one's Start must end them. A delay may have been rounded up.
+        let leaves_some = from_ms.is_some()
+            || report.delayed_since_ms().is_some()
+            || matches!(ended, Some(FormerFlows::SilentSince(_)));
         (Self { account: if leaves_some { session.account } else { NOBODY }, ..session }, Some(former))
     }
 
     /// The same for a report about another session, if that has the address after this one. What its Stop ends is left out.
-    fn give_way_to(&self, report: &SessionReport) -> Option<(Self, Option<FormerFlows>)> {
+    fn give_way_to(&self, report: &SessionReport, format: Format) -> Option<(Self, Option<FormerFlows>)> {
         let (order, next) =
             (self.stay.order_of(report), Self::begun_by(report, self.past_with(self.id, report.session)));
         let is_stop = report.event == SessionEvent::Stop;
@@ -158,6 +172,8 @@ impl Session {
         match order {
             Order::Before => None,
             Order::Around if is_stop || next.account == self.account => None,
+            // Format 16 cannot say that an address is contested, and so could not give it back. It goes by the stamps alone.
+            Order::Around if format.runtime < 17 && self.stay.is_stamped_before(report) != Some(true) => None,
             Order::Around => {
                 let stay = Stay { began_ms: report.time_ms, ..next.stay };
                 Some((Self { stay, is_contested: true, ..next }, Some(since_last)))
@@ -165,9 +181,15 @@ impl Session {
             Order::After if self.account == NOBODY => Some((next, FormerFlows::left_for(report))),
             Order::After if self.account == next.account => Some((next, None)),
             Order::After if report.is_promptly_after(report.began_ms()) => {
-                Some((next, Some(FormerFlows::Opened { from_ms: None, until_ms: report.came_ms })))
+                let until_ms = report.delayed_since_ms().unwrap_or(report.came_ms);
+                Some((next, Some(FormerFlows::Opened { from_ms: None, until_ms })))
             }
-            Order::After => Some((next, Some(FormerFlows::before(report.began_ms()).max(since_last)))),
+            Order::After if self.stay.last_ms > report.began_ms().saturating_add(ROUNDING_MS) => {
+                Some((next, Some(since_last)))
+            }
+            Order::After => {
+                Some((next, Some(FormerFlows::LeftAt(before(report.began_ms()).max(self.stay.last_ms)))))
+            }
         }
     }
 
@@ -177,8 +199,10 @@ impl Session {
             return (self, None);
         }
         // Either time may be too late.
-        let stopped = FormerFlows::SilentSince(report.time_ms.saturating_add(SECOND_MS));
-        let former = FormerFlows::before(self.stay.began_ms).min(stopped);
+        let time_ms = before(self.stay.began_ms).min(report.time_ms.saturating_add(SECOND_MS));
+        // The Stop of a dead line does not say when its customer left.
+        let has_left = !self.is_contested && report.time_ms <= self.stay.began_ms.saturating_add(ROUNDING_MS);
+        let former = if has_left { FormerFlows::LeftAt(time_ms) } else { FormerFlows::SilentSince(time_ms) };
         let mut past = self.past_with(report.session, report.session);
         past.swap(0, self.is_contested.into());
         (Self { past, ..self }, (report.account != self.account).then_some(former))
@@ -196,9 +220,14 @@ impl Session {
     }
 
     fn read(Stored { began_ms, stamp_s, standing, id, account, past, .. }: Stored) -> Self {
+        let last_ms = match standing >> LASTED_SHIFT {
+            // Format 16 has only the stamp.
+            0 => began_ms.max(SECOND_MS * i64::from(stamp_s)),
+            lasted_s => began_ms.saturating_add(SECOND_MS * i64::from(lasted_s)),
+        };
         let stay = Stay {
             began_ms,
-            last_ms: began_ms.saturating_add(SECOND_MS * i64::from(standing >> LASTED_SHIFT)),
+            last_ms,
             stamp_s: (stamp_s != 0).then_some(stamp_s),
             has_stopped: standing & HAS_STOPPED != 0,
         };
@@ -264,7 +293,7 @@ impl<L: Layout> Middlebox<L> {
             return Err(Obstacle::NoRoom);
         }
         let take = |(session, so_far): (_, Option<FormerFlows>), report| {
-            let (session, former) = Session::after(session, report, ended);
+            let (session, former) = Session::after(session, report, ended, self.format());
             (Some(session), so_far.max(former.map(|it| it.in_format(self.format()))))
         };
         let (Some(session), former) = reports.iter().fold((known, None), take) else { return Ok(()) };

@@ -51,6 +51,12 @@ impl SessionReport {
         self.came_ms.saturating_sub(time_ms) <= ROUNDING_MS
     }
 
+    /// Its time, if that is by a delay which it states. A stamp has only whole seconds, and is by another clock.
+    pub(super) fn delayed_since_ms(&self) -> Option<i64> {
+        let is_by_stamp = self.stamp_s.is_some_and(|it| SECOND_MS * i64::from(it) == self.time_ms);
+        (self.time_ms.saturating_add(SECOND_MS) <= self.came_ms && !is_by_stamp).then_some(self.time_ms)
+    }
+
     /// One from the future is left out, since every later session would seem to have come before it.
     fn credible_stamp_s(&self) -> Option<u32> {
         self.stamp_s.filter(|&it| SECOND_MS * i64::from(it) <= self.came_ms.saturating_add(ROUNDING_MS))

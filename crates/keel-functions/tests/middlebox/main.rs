@@ -24,6 +24,7 @@ mod identifications;
 mod inbound;
 mod infrastructure;
 mod ipv6;
+mod late_reports;
 mod limits;
 mod log_switch;
 mod mappings;

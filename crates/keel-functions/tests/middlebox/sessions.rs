@@ -14,33 +14,33 @@ use crate::pcp;
 use crate::rig::{CALENDAR_MS, Rig};
 use crate::wire::{self, CLIENT};
 
-const ROOM: &str = "subscribers.max_sessions = 10\ntimeouts.udp_s = 7000";
+pub const ROOM: &str = "subscribers.max_sessions = 10\ntimeouts.udp_s = 7000";
 
 /// One inside address, with a calendar that runs.
-struct Line {
-    rig: Rig,
+pub struct Line {
+    pub rig: Rig,
     now_s: i64,
-    subscriber: SubscriberName,
+    pub subscriber: SubscriberName,
 }
 
 impl Line {
-    fn new(changes: &str) -> Self {
+    pub fn new(changes: &str) -> Self {
         Self { rig: Rig::new(changes), now_s: 0, subscriber: (*CLIENT.ip()).into() }
     }
 
-    fn wait(&mut self, seconds: i64) {
+    pub fn wait(&mut self, seconds: i64) {
         self.rig.pair.advance(std::time::Duration::from_secs(seconds as u64));
         self.now_s += seconds;
         let now_ms = self.now_ms() as u64;
         self.rig.pair.functions_mut().for_each(|it| it.set_calendar(now_ms));
     }
 
-    fn now_ms(&self) -> i64 {
+    pub fn now_ms(&self) -> i64 {
         CALENDAR_MS as i64 + 1000 * self.now_s
     }
 
     /// One with none of the three times.
-    fn bare(&self, customer: u32, event: SessionEvent) -> SessionReport {
+    pub fn bare(&self, customer: u32, event: SessionEvent) -> SessionReport {
         let (now, age_s) = (self.now_ms(), (event == Start).then_some(0));
         SessionReport {
             event,
@@ -54,18 +54,18 @@ impl Line {
         }
     }
 
-    fn aged(&self, customer: u32, event: SessionEvent, age_s: u32) -> SessionReport {
+    pub fn aged(&self, customer: u32, event: SessionEvent, age_s: u32) -> SessionReport {
         SessionReport { age_s: Some(age_s), ..self.bare(customer, event) }
     }
 
     /// One with all three.
-    fn dated(&self, customer: u32, event: SessionEvent, age_s: u32) -> SessionReport {
+    pub fn dated(&self, customer: u32, event: SessionEvent, age_s: u32) -> SessionReport {
         let stamp_s = Some((self.now_ms() / 1000) as u32);
         SessionReport { is_dated: true, stamp_s, ..self.aged(customer, event, age_s) }
     }
 
     /// Takes one, and lets three seconds pass.
-    fn tell(&mut self, customer: u32, event: SessionEvent, age_s: u32) {
+    pub fn tell(&mut self, customer: u32, event: SessionEvent, age_s: u32) {
         self.take(self.dated(customer, event, age_s));
         self.wait(3);
     }
@@ -76,21 +76,21 @@ impl Line {
         self.rig.account(self.subscriber, SessionReport { came_ms, ..report })
     }
 
-    fn take(&mut self, report: SessionReport) {
+    pub fn take(&mut self, report: SessionReport) {
         self.offer(report).unwrap();
     }
 
-    fn hear(&mut self, customer: u32, event: SessionEvent) {
+    pub fn hear(&mut self, customer: u32, event: SessionEvent) {
         self.take(self.bare(customer, event));
     }
 
     /// Each customer has a port of its own.
-    fn open(&mut self, customer: u32) {
+    pub fn open(&mut self, customer: u32) {
         self.rig.open(SocketAddrV4::new(*CLIENT.ip(), customer as u16)).unwrap();
     }
 
     /// The customers whose flows live.
-    fn live(&self) -> Vec<u32> {
+    pub fn live(&self) -> Vec<u32> {
         let flows = self.rig.records().into_iter().filter(|it| it.is_flow() && !it.is_resting());
         let mut ports = Vec::from_iter(flows.map(|it| u32::from(it.inside().port())));
         ports.sort_unstable();
@@ -98,7 +98,7 @@ impl Line {
     }
 
     /// The shard goes to a node that has only what a new copy is sent.
-    fn move_away(&mut self) {
+    pub fn move_away(&mut self) {
         self.rig.pair.refill_backup();
         self.rig.take_over();
     }
@@ -692,8 +692,8 @@ fn the_next_start_ends_what_a_stop_that_waited_could_not_place() {
         line.tell(1, Start, 0);
         line.open(1);
         let stop = line.dated(1, Stop, 3);
-        line.move_away();
         line.wait(6);
+        line.move_away();
         if is_in_doubt {
             line.open(1);
         }

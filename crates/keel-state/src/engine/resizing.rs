@@ -108,7 +108,7 @@ impl<F: BurstFunction> Engine<F> {
     fn follow_log(&mut self) {
         let has_failed = |rebuild: &mut Box<Rebuild<_, _>>| {
             let role = &self.shards[rebuild.shard.index()].role;
-            !role.complete_copy().is_some_and(|(_, log)| rebuild.follow(log))
+            !role.complete_copy().is_some_and(|(source, log)| rebuild.follow(source, log))
         };
         if let Some(failed) = self.resizer.rebuild.take_if(has_failed) {
             self.stores.retire(failed.store);

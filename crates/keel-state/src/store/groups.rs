@@ -12,13 +12,29 @@ use crate::{Derived, Record, ShardTime, Slot};
 const SLOTS_FOR_LIST: usize = 32;
 /// A new owner's clock may be behind a time that the last one gave, though by much less than this.
 const MOST_BEHIND_MS: u32 = 60_000;
+const EXACTLY: u32 = 1;
+/// This copy did not see it happen.
+const AT_THE_LATEST: u32 = 3;
+
+/// How long ago a record was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Age {
+    /// It wraps as the clock does, and may be out by three.
+    pub least_ms: u32,
+    /// Whether this copy saw that happen, as the owner or as a backup. If not, it counts from when the copy got the record.
+    pub is_exact: bool,
+}
+
+fn stamp(time: ShardTime, is_exact: bool) -> u32 {
+    time.0 & !AT_THE_LATEST | if is_exact { EXACTLY } else { AT_THE_LATEST }
+}
 
 pub(super) struct Groups {
     /// A node for each slot, and then one that stands before the first record of each list.
     links: Links,
-    /// For each slot: when its record was made, with the lowest bit set, or zero if this copy did not see that happen.
+    /// For each slot: when its record was made, with [`EXACTLY`] or [`AT_THE_LATEST`] in the lowest bits. Or else zero.
     made_at: Flat<u32>,
-    /// The same for the records that are joining.
+    /// The same for the records that are joining. No record has been made later than this.
     joining_at: u32,
 }
 
@@ -60,6 +76,14 @@ impl Groups {
         }
     }
 
+    /// For a record that has been changed.
+    #[inline(always)]
+    pub fn observe_change<R: Record>(&mut self, slot: Slot, old: &R, new: &R) {
+        if new.begins_anew(old) {
+            self.made_at[slot.index()] = self.joining_at;
+        }
+    }
+
     #[inline(never)]
     fn join(&mut self, slot: Slot, group: u64) {
         self.links.insert_before(slot.0, self.head_of(group));
@@ -86,26 +110,45 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     #[inline(always)]
     pub(crate) fn note_made(&mut self, slot: Slot, now: ShardTime) {
         if let Some(groups) = &mut self.groups {
-            groups.made_at[slot.index()] = now.0 | 1;
+            (groups.made_at[slot.index()], groups.joining_at) = (stamp(now, true), stamp(now, false));
         }
     }
 
-    /// Says when the records were made that the log brings from now on, if that is known.
+    /// Says when the records were made that the log brings from now on: at this `time`, or else no later.
     #[inline(always)]
-    pub(crate) fn date_changes(&mut self, time: Option<ShardTime>) {
-        let made_at = time.map_or(0, |it| it.0 | 1);
+    pub(crate) fn date_changes(&mut self, time: ShardTime, is_exact: bool) {
+        let made_at = stamp(time, is_exact);
         let Some(groups) = &self.groups else { return };
-        // Those that wait to be settled may get a time that is a little later, but neither gain one nor lose it.
-        if (groups.joining_at == 0) != (made_at == 0) {
+        // Those that wait to be settled may get a time that is a little later, but not one of the other kind.
+        if (groups.joining_at ^ made_at) & AT_THE_LATEST != 0 {
             self.settle();
         }
         self.groups.iter_mut().for_each(|it| it.joining_at = made_at);
     }
 
-    pub(crate) fn age_ms(&self, slot: Slot, now: ShardTime) -> Option<u32> {
+    /// Records that join from now on, as when a change is undone, were made at some time before.
+    #[inline(always)]
+    pub(crate) fn end_dating(&mut self) {
+        self.groups.iter_mut().filter(|it| it.joining_at != 0).for_each(|it| it.joining_at |= AT_THE_LATEST);
+    }
+
+    /// The next shard has another clock.
+    pub(super) fn forget_dates(&mut self) {
+        self.groups.iter_mut().for_each(|it| it.joining_at = 0);
+    }
+
+    /// For a table that is to get the records of a `source`.
+    pub(crate) fn date_changes_as(&mut self, source: &Self) {
+        if let Some(Groups { joining_at: latest @ 1.., .. }) = source.groups {
+            self.date_changes(ShardTime(latest), false);
+        }
+    }
+
+    pub(crate) fn age(&self, slot: Slot, now: ShardTime) -> Option<Age> {
         let made_at = self.groups.as_ref()?.made_at[slot.index()];
-        let age_ms = (now.0 | 1).wrapping_sub(made_at);
-        (made_at != 0).then_some(if age_ms > u32::MAX - MOST_BEHIND_MS { 0 } else { age_ms })
+        let age_ms = (now.0 | AT_THE_LATEST).wrapping_sub(made_at | AT_THE_LATEST);
+        let least_ms = if age_ms > u32::MAX - MOST_BEHIND_MS { 0 } else { age_ms };
+        (made_at != 0).then_some(Age { least_ms, is_exact: made_at & AT_THE_LATEST == EXACTLY })
     }
 
     pub(crate) fn next_in_group(&self, group: u64, bookmark: &mut Option<Bookmark>) -> Option<Slot> {
