@@ -40,6 +40,16 @@ pub(crate) struct SessionUpdate {
     pub ended: Option<FormerFlows>,
 }
 
+/// Ends the flows of the subscribers that share a prefix's record, in each of some shards.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SharedHandovers(pub Vec<(ShardId, SubscriberName, FormerFlows)>);
+
+impl FunctionRequest for SharedHandovers {
+    const TOPIC: u8 = 30;
+    /// For each that is done, its prefix and the [flows](Obstacle::Flows) that have surely ended.
+    type Response = Outcomes;
+}
+
 /// For each subscriber, what is in the way of its reports, or `None` if they are on the backups too. Nothing is certain of a
 /// subscriber that is left out.
 pub(crate) type Outcomes = Vec<(SubscriberName, Option<Obstacle>)>;
@@ -58,6 +68,10 @@ mod tests {
                     + &keel_samples::message::<SessionUpdates>("SessionUpdates")
                     + &keel_samples::message::<AccountLines>("AccountLines")
                     + &keel_samples::message::<(FindReports, Found)>("FindReports")
+                    + &match format.runtime {
+                        16 => String::new(),
+                        _ => keel_samples::message::<SharedHandovers>("SharedHandovers"),
+                    }
             }
         });
     }

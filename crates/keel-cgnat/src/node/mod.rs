@@ -42,7 +42,7 @@ use self::log_host::LogHost;
 pub use self::radius::rehearse as rehearse_radius;
 use crate::admin::{
     Census, Holds, Location, Notices, Request, Response, Search, SessionUpdates, Several, ShardCounts,
-    WorstAddresses,
+    SharedHandovers, WorstAddresses,
 };
 use crate::block_log::{
     self, AccountLines, Count, Courier, Exchange, Files, FindReports, FlowRequest, Host, LocalDisk, Located,
@@ -194,6 +194,10 @@ impl<L: Layout> Extension for Services<L> {
             if let Some(SessionUpdates(updates)) = request.open() {
                 let outcomes = radius::store_sessions::<L>(&self.host.node, updates).await;
                 return Some(Envelope::reply::<SessionUpdates>(&outcomes));
+            }
+            if let Some(handovers) = request.open() {
+                let outcomes = radius::hand_over_shared::<L>(&self.host.node, handovers).await;
+                return Some(Envelope::reply::<SharedHandovers>(&outcomes));
             }
             if let Some(WorstAddresses(most)) = request.open() {
                 return Some(Envelope::reply::<WorstAddresses>(&self.floods.report(most.into())));

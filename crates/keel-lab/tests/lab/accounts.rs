@@ -342,8 +342,61 @@ fn each_family_and_realm_has_its_account_and_only_a_client_is_answered() -> Resu
     expect_blocked(&of_ipv4.server, of_ipv4.external, &of_ipv4.client)?;
     report(&lab, 1, "Start", r#"b\"ob\\n\n"#, "Framed-IP-Address=100.64.0.4")?;
     lab.expect_answer(&["subscriber", "100.64.0.4"], r#"Account      "b\"ob\\n\n", in"#)?;
-    report(&lab, 1, "Start", "erin", "Delegated-IPv6-Prefix=2001:db8:200::/48")?;
-    lab.expect_warning("2001:db8:200::/48, whose flows are ended for only its first 256")
+    Ok(())
+}
+
+#[test]
+fn a_change_of_customer_ends_the_flows_of_every_subscriber_in_a_prefix() -> Result<()> {
+    let prefixes = "ipv6.prefixes=[{prefix='2001:db8:100::/40', subscriber_length=64}]";
+    let lab = lab(Spec {
+        ipv6: true,
+        calm: true,
+        ..spec(
+            3,
+            &[
+                prefixes,
+                "wire.inside.realms=true",
+                "subscribers.realms=[{id=300, prefixes=['100.64.0.0/24']}]",
+            ],
+        )?
+    })?;
+    let tell = |status, account| report(&lab, 0, status, account, "Delegated-IPv6-Prefix=2001:db8:100::/48");
+    let bind =
+        |side, address: &str| lab.host(side).enter(|| Ok(UdpSocket::bind(address.parse::<SocketAddr>()?)?));
+    let far = bind(Side::Outside, "[2001:db8:f00::5]:70")?;
+    let is_open = |home: &UdpSocket| -> Result<bool> {
+        let tag = rand::random::<[u8; 8]>();
+        far.send_to(&tag, home.local_addr()?)?;
+        let mut got = [0; 8];
+        while got != tag && home.recv(&mut got).is_ok() {}
+        Ok(got == tag)
+    };
+    // The last is a neighbour's.
+    let open = |port| {
+        let open = |network| {
+            let home = bind(Side::Inside, &format!("[2001:db8:{network}::5]:{port}"))?;
+            home.set_read_timeout(Some(Duration::from_millis(500)))?;
+            wait::until("a flow to open", || {
+                home.send_to(b"question", far.local_addr()?)?;
+                is_open(&home)?.then_some(()).context("no answer comes")
+            })
+            .map(|()| home)
+        };
+        ["100:1", "100:100", "100:ffff", "101:0"].into_iter().map(open).collect::<Result<Vec<_>>>()
+    };
+    tell("Start", "erin")?;
+    for (port, status, account, stay) in
+        [(5000, "Start", "fred", false), (5001, "Stop", "erin", true), (5002, "Stop", "fred", false)]
+    {
+        let homes = open(port)?;
+        tell(status, account)?;
+        assert_eq!(
+            homes.iter().map(is_open).collect::<Result<Vec<_>>>()?,
+            [stay, stay, stay, true],
+            "{status} of {account}"
+        );
+    }
+    Ok(())
 }
 
 #[test]

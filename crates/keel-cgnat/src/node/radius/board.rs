@@ -6,7 +6,6 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use keel_functions::SubscriberName;
 use keel_node::function::{FunctionStatus, LabelledGauge};
 use strum::{IntoStaticStr, VariantArray};
 
@@ -47,14 +46,6 @@ impl Board {
             "RADIUS messages from {sender} have a bad authenticator; check its secret in `radius.clients`"
         );
         self.state().troubles.insert(Outcome::BadAuthenticator, (Instant::now(), words));
-    }
-
-    pub(super) fn note_wide_prefix(&self, prefix: SubscriberName, most: usize) {
-        let words = format!(
-            "RADIUS reports {prefix}, whose flows are ended for only its first {most} subscribers; shorten the `subscriber_length` \
-             in `ipv6.prefixes`"
-        );
-        self.state().troubles.insert(Outcome::Stored, (Instant::now(), words));
     }
 
     /// Other messages may be answered all the while, so only time ends the warning.

@@ -5,9 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use ipnet::IpNet;
-use keel_functions::{Obstacle, Plan, Realm, SubscriberName};
-use keel_state::ShardId;
+use keel_functions::{Obstacle, Plan};
 use tokio::net::UdpSocket;
 use tokio::sync::Mutex;
 use tokio::sync::mpsc::{self, Receiver, Sender};
@@ -15,6 +13,7 @@ use tokio::time::sleep;
 
 use super::board::{Board, Outcome};
 use super::owners::Owners;
+use super::prefixes;
 use crate::admin::{Notice, Notices};
 use crate::block_log::{Host, Keeper, Report};
 
@@ -22,8 +21,6 @@ use crate::block_log::{Host, Keeper, Report};
 const BATCH: usize = 4096;
 /// Each batch costs some syncs and connections, so messages gather for so long first.
 const GATHER: Duration = Duration::from_millis(10);
-/// A prefix of more subscribers than this ends the flows of only so many.
-pub(super) const MOST_SUBSCRIBERS: usize = 256;
 
 /// Messages that may wait. More would be answered only after their clients have asked again.
 const QUEUE: usize = 65_536;
@@ -151,33 +148,10 @@ impl<H: Host> Lane<H> {
     }
 }
 
-/// Whether [`subscribers`] leaves some out.
-pub(super) fn is_too_wide(plan: &Plan, reported: SubscriberName) -> bool {
-    let network = reported.network();
-    u32::from(plan.prefix_around(network.addr()).prefix_len().saturating_sub(network.prefix_len()))
-        > MOST_SUBSCRIBERS.ilog2()
-}
-
-/// The subscribers that lie wholly in a report's address or prefix, each with its shard.
-pub(super) fn subscribers(plan: &Plan, reported: SubscriberName) -> Vec<(ShardId, SubscriberName)> {
-    let (network, mut found) = (reported.network(), Vec::new());
-    let shard =
-        |subscriber: SubscriberName| Some((plan.shard_of_inside(subscriber.network().addr())?, subscriber));
-    match network {
-        IpNet::V6(prefix) if Realm::behind(prefix).is_none() => {
-            let length = plan.prefix_around(network.addr()).prefix_len();
-            let parts = prefix.subnets(length).into_iter().flatten().take(MOST_SUBSCRIBERS);
-            found.extend(parts.filter_map(|it| shard(SubscriberName::of_prefix(it.addr(), length))));
-        }
-        _ => found.extend(shard(reported)),
-    }
-    found
-}
-
 pub(super) fn notices(plan: &Plan, report: &Report, came_ms: i64, says_delay: bool) -> Vec<Notice> {
     let Some(of_session) = report.of_session(came_ms, says_delay) else { return Vec::new() };
     let notice = |(shard, subscriber)| Notice { shard, subscriber, report: of_session };
-    report.subscriber.into_iter().flat_map(|it| subscribers(plan, it)).map(notice).collect()
+    report.subscriber.into_iter().flat_map(|it| prefixes::with_records(plan, it)).map(notice).collect()
 }
 
 #[cfg(test)]
@@ -187,7 +161,7 @@ mod tests {
     #[tokio::test]
     async fn a_batch_is_bounded_by_its_subscribers_and_not_by_its_messages() {
         let (queue, sender) = (Queue::new(Board::default()), ([192, 0, 2, 1], 1813).into());
-        for subscribers in [MOST_SUBSCRIBERS; 100] {
+        for subscribers in [prefixes::WITH_OWN_RECORDS; 100] {
             let (response, reports) = (Vec::new(), Vec::new());
             queue.push(Pending {
                 sender,
@@ -199,6 +173,6 @@ mod tests {
                 tried_at: None,
             });
         }
-        assert_eq!(queue.next_batch().await.len(), BATCH / MOST_SUBSCRIBERS);
+        assert_eq!(queue.next_batch().await.len(), BATCH / prefixes::WITH_OWN_RECORDS);
     }
 }

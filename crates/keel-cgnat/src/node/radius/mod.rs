@@ -5,6 +5,7 @@ mod claims;
 mod lane;
 mod message;
 mod owners;
+mod prefixes;
 mod sessions;
 mod socket;
 
@@ -20,7 +21,7 @@ use self::board::Outcome;
 use self::lane::{Lane, Pending, Queue};
 use self::message::{Fault, LONGEST, Request};
 pub(super) use self::owners::Owners;
-pub(super) use self::sessions::{Sessions, store as store_sessions};
+pub(super) use self::sessions::{Sessions, hand_over_shared, store as store_sessions};
 use self::socket::Arrivals;
 use crate::block_log::{Files, Host, Keeper, Report, runtime, timestamp};
 use crate::config::{Config, Radius};
@@ -132,14 +133,10 @@ impl<H: Host> Server<H> {
         let plan = self.host.plan();
         let mut subscribers = 0;
         reports.retain(|it: &Report| {
-            let count = it.subscriber.map(|it| lane::subscribers(&plan, it).len());
+            let count = it.subscriber.map(|it| prefixes::with_records(&plan, it).len());
             subscribers += count.unwrap_or(0);
             count != Some(0)
         });
-        for prefix in reports.iter().filter_map(|it| it.subscriber).filter(|&it| lane::is_too_wide(&plan, it))
-        {
-            self.board.note_wide_prefix(prefix, lane::MOST_SUBSCRIBERS);
-        }
         let (says_delay, response) = (request.says_delay(), request.response(secret));
         Ok(Pending {
             sender,

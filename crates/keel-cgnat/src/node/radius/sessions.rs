@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use keel_functions::{FormerFlows, Handover, Layout, Middlebox, Obstacle, State, SubscriberName};
+use keel_functions::{FormerFlows, Handover, Layout, Middlebox, Obstacle, Plan, State, SubscriberName};
 use keel_node::node::Handle;
 use keel_state::{Engine, Mark, ShardId};
 use tokio::sync::Semaphore;
@@ -15,7 +15,8 @@ use tokio::time::sleep;
 
 use super::claims::Claims;
 use super::owners::Owners;
-use crate::admin::{Notice, Notices, Outcomes, SessionUpdate, SessionUpdates};
+use super::prefixes;
+use crate::admin::{Notice, Notices, Outcomes, SessionUpdate, SessionUpdates, SharedHandovers};
 use crate::block_log::Host;
 use crate::node::log_host::LogHost;
 use crate::node::walk;
@@ -27,6 +28,8 @@ const SHARDS_AT_ONCE: usize = 16;
 const BATCHES_AT_ONCE: usize = 32;
 /// Of handovers, before a worker goes back to its packets.
 const STEPS_AT_ONCE: usize = 4 * Handle::CHANGES;
+/// Subscribers that one transaction looks up.
+const LOOKS_AT_ONCE: usize = 8;
 
 pub(in crate::node) struct Sessions {
     batches: Semaphore,
@@ -82,13 +85,19 @@ async fn settle<L: Layout>(
         Some(&Some(Obstacle::Flows(former))) => Some(former),
         _ => None,
     };
+    let plan = host.plan();
     let clear = |mut share: Share| {
-        let (places, handovers): (Vec<_>, Vec<_>) = (share.updates.iter().enumerate())
-            .filter_map(|(at, it)| Some((at, Handover::new(it.subscriber.id(), former_flows(it)?))))
-            .unzip();
+        let (host, owners) = (host.clone(), owners.clone());
+        let (shared, own): (Vec<_>, Vec<_>) = (share.updates.iter().enumerate())
+            .filter_map(|(at, it)| Some((at, it.subscriber, former_flows(it)?)))
+            .partition(|&(_, name, _)| is_shared(&plan, name));
         async move {
+            let handovers = own.iter().map(|&(_, name, former)| Handover::new(name.id(), former)).collect();
             let done = share.tenure.hand_over::<L>(handovers).await?;
-            places.into_iter().zip(done).for_each(|(at, it)| share.updates[at].ended = Some(it.ended()));
+            own.into_iter().zip(done).for_each(|((at, ..), it)| share.updates[at].ended = Some(it.ended()));
+            for (at, prefix, former) in shared {
+                share.updates[at].ended = hand_over_everywhere(&host, &owners, prefix, former).await;
+            }
             Some(share)
         }
     };
@@ -99,6 +108,66 @@ async fn settle<L: Layout>(
     let confirm = |share: Share| async move { share.tenure.confirm::<L>().await.map(|()| share.updates) };
     let updates = at_once(Vec::from_iter(shares.into_iter().map(confirm))).await.into_iter().flatten();
     updates.filter_map(|it| outcomes.remove_entry(&it.subscriber)).collect()
+}
+
+fn is_shared(plan: &Plan, name: SubscriberName) -> bool {
+    prefixes::sharing(plan, name).next().is_some()
+}
+
+/// For the subscribers that share the record of a `prefix`, who may be in any shard. Returns the flows that have surely ended.
+async fn hand_over_everywhere<L: Layout>(
+    host: &LogHost<L>,
+    owners: &Owners,
+    prefix: SubscriberName,
+    former: FormerFlows,
+) -> Option<FormerFlows> {
+    // Nodes of format 16 cannot be asked, and leave those flows.
+    if host.node.format().await?.runtime < 17 {
+        return Some(former);
+    }
+    let shards = (0..host.plan().shards()).map(ShardId);
+    let items = shards.clone().map(|shard| (shard, (shard, prefix, former))).collect();
+    let outcomes = owners.tell(host, items, SharedHandovers).await;
+    let ended = |(_, it)| if let Some(Obstacle::Flows(ended)) = it { Some(ended) } else { None };
+    let ended = Vec::from_iter(outcomes.into_iter().filter_map(ended));
+    (ended.len() == shards.len()).then(|| least_of(former, ended))
+}
+
+/// Handovers that were in doubt all say the same, and the others say `former`.
+fn least_of(former: FormerFlows, ended: impl IntoIterator<Item = FormerFlows>) -> FormerFlows {
+    ended.into_iter().find(|&it| it != former).unwrap_or(former)
+}
+
+/// For the owner of those shards.
+pub(in crate::node) async fn hand_over_shared<L: Layout>(
+    node: &Handle,
+    SharedHandovers(items): SharedHandovers,
+) -> Outcomes {
+    let (plan, mut members) = (within(&*node.plan()).clone(), BTreeMap::new());
+    let work = |(shard, prefix, former)| {
+        let by_shard = members
+            .entry(prefix)
+            .or_insert_with(|| BTreeMap::from_iter(by_shard(prefixes::sharing(&plan, prefix))));
+        let here: Vec<SubscriberName> = by_shard.remove(&shard).unwrap_or_default();
+        let node = node.clone();
+        async move {
+            let look = move |function: &mut Middlebox<L>,
+                             state: &mut State<'_, L>,
+                             names: Vec<SubscriberName>| {
+                let mut handovers = Vec::new();
+                for id in names.into_iter().map(|it| it.id()) {
+                    handovers.extend(function.has_flows_of(state, id)?.then(|| Handover::new(id, former)));
+                }
+                Some(handovers)
+            };
+            let tenure = Tenure::begin::<L>(node, shard).await?;
+            let found =
+                tenure.transact(here.chunks(LOOKS_AT_ONCE).map(<[_]>::to_vec).collect(), look).await?;
+            let done = tenure.hand_over::<L>(found.into_iter().flatten().collect()).await?;
+            Some((prefix, Some(Obstacle::Flows(least_of(former, done.iter().map(Handover::ended))))))
+        }
+    };
+    at_once(Vec::from_iter(items.into_iter().map(work))).await
 }
 
 /// Takes the chosen updates to their sessions' shards.
@@ -146,7 +215,8 @@ impl Share {
     /// Notes which of them have no flows, and so need no handover.
     async fn look<L: Layout>(node: Handle, shard: ShardId, updates: Vec<SessionUpdate>) -> Option<Self> {
         let look = |function: &mut Middlebox<L>, state: &mut State<'_, L>, update: SessionUpdate| {
-            let has_flows = function.has_flows_of(state, update.subscriber.id())?;
+            let has_flows = function.has_flows_of(state, update.subscriber.id())?
+                || is_shared(function.plan(), update.subscriber);
             Some(SessionUpdate { ended: (!has_flows).then_some(FormerFlows::All), ..update })
         };
         let tenure = Tenure::begin::<L>(node, shard).await?;
