@@ -26,6 +26,12 @@ To keep the files' names on disk would have mended only the first case. etcd was
 
 On each node, three short connections and one small sync each second while blocks come and go, and 40 bytes for each log. A new request, in format 15. An ended log that is lost for good now fails the command until `keep_days` excuses it, as any other hole does.
 
+## An emptied disk
+
+A log that ended under an earlier release has no note, and flows and accounts have no numbers. So the command now also fails if [the chronicle](../0630-a-chronicle-beside-the-log.md) shows that another disk was emptied after the forgotten node last compared its files. A node warns until it has made that comparison and told the others, so one that is stopped after the warning has ended is not held to it.
+The test is `a_disk_that_is_emptied_is_held_against_a_node_until_that_has_compared_with_it_and_said_so`. The command then fails even if the two disks shared nothing.
+
 ## Left open
 
-A log that ended under an earlier release has no note: `open_bug_an_ended_log_that_an_earlier_release_wrote_is_missed`. To make those, each node would have to read its whole log once after the upgrade. Nor has any third node heard of the events of the last second or two before a blackout.
+No other node has heard of the events of the last second or two before a blackout: `open_bug_events_that_only_the_forgotten_disk_got_before_a_blackout_are_missed`. Nor is a disk noticed that has lost only some files, of those that have no note or no numbers.
+The other disks look the same whether or not such events exist. The only rule that would catch them is to fail whenever other nodes have restarted since this one stopped, and so after every blackout and upgrade, for good if its disk is dead.

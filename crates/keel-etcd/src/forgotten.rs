@@ -82,9 +82,9 @@ impl Etcd {
         Ok(Roll { running, forgotten })
     }
 
-    /// Notes that the files of these runs have been copied, but for what only two of them had.
-    pub async fn note_copied(&self, runs: &[Member], now_ms: u64) -> Result<(), Error> {
-        let notes = runs.iter().flat_map(|run| {
+    /// Notes that the files of these runs have been copied, but for what one shares only with those that are listed beside it.
+    pub async fn note_copied(&self, runs: &[(Member, Vec<Member>)], now_ms: u64) -> Result<(), Error> {
+        let notes = runs.iter().flat_map(|(run, runs)| {
             [
                 TxnOp::put(self.layout.copied(run.node), encode(&(run.incarnation, runs)), None),
                 TxnOp::put(self.layout.copied_at(run.node), encode(&(run.incarnation, now_ms)), None),

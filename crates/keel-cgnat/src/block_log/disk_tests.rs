@@ -242,6 +242,29 @@ async fn a_zone_that_was_away_gets_the_next_event_and_those_that_it_missed() {
 }
 
 #[tokio::test]
+async fn damage_that_changes_neither_size_nor_date_is_mended_once_its_proof_has_lapsed() {
+    let mut cluster = Cluster::new("rot", "ab").await;
+    assert!(cluster.store(0, 1..=3).await);
+    cluster.scrub(&[0]).await;
+    let (path, sound) = (cluster.paths(1).remove(0), cluster.lines(0));
+    let date = path.metadata().unwrap().modified().unwrap();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replacen("100.64", "100.65", 1)).unwrap();
+    fs::File::open(&path).unwrap().set_modified(date).unwrap();
+    let is_whole = async || {
+        cluster.scrub(&[0]).await;
+        sound.iter().all(|line| cluster.lines(1).contains(line))
+    };
+    assert!(!is_whole().await, "it is not read at every pass");
+    let ledger = cluster.folder(0).join("scrubbed.json");
+    let mut proofs: serde_json::Value = serde_json::from_slice(&fs::read(&ledger).unwrap()).unwrap();
+    for proof in proofs.as_object_mut().unwrap().values_mut() {
+        proof["read_ms"] = (calendar_ms() - 31 * 24 * HOUR_MS).into();
+    }
+    fs::write(ledger, proofs.to_string()).unwrap();
+    assert!(is_whole().await);
+}
+
+#[tokio::test]
 async fn nothing_is_confirmed_within_one_zone_while_any_disk_of_another_works() {
     for working in 3..8 {
         let mut cluster = Cluster::new("strict", "aaabbbbb").await;

@@ -293,6 +293,14 @@ mod tests {
         assert_eq!([missing(|it| it > 290), missing(|_| false)], [290, 20]);
     }
 
+    /// It wrote the last two just before a blackout, and no other node heard of them.
+    #[test]
+    #[should_panic = "nobody misses them"]
+    fn open_bug_events_that_only_the_forgotten_disk_got_before_a_blackout_are_missed() {
+        let tally = tally_knowing(&[|it| it <= 298], Some(|_| true), 0, &[mark(298)]);
+        assert!(tally.missing() > 0 || !tally.lost_hours().is_empty(), "nobody misses them");
+    }
+
     /// They were taken from the forgotten node too, after its disk was last listed.
     #[test]
     #[should_panic = "they count as lost"]

@@ -15,6 +15,7 @@ mod capture;
 mod census;
 mod floods;
 mod forwards;
+mod log_copies;
 mod log_end;
 mod log_host;
 mod log_switch;
@@ -24,7 +25,6 @@ mod runs;
 mod status;
 mod walk;
 
-use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -38,6 +38,7 @@ use keel_node::node::Handle;
 use keel_state::{Entry, Member, ShardId};
 use tokio::time::timeout;
 
+use self::log_copies::Copies;
 use self::log_host::LogHost;
 pub use self::radius::rehearse as rehearse_radius;
 use crate::admin::{
@@ -62,6 +63,7 @@ struct Services<L> {
     log_disk: Option<LocalDisk>,
     log_mail: tokio::sync::mpsc::Sender<(Member, Vec<u8>)>,
     log_troubles: Troubles,
+    log_copies: Option<Copies<L>>,
     runs: runs::Tended,
     announcer: Option<Announcer>,
     floods: floods::Board,
@@ -94,6 +96,17 @@ pub fn start_extension<L: Layout>(
     let (reports, queues) = block_log::queues(&config, log.as_ref());
     let (courier, log_mail, inbox) = Courier::new(move |to, datagrams| node.send(to, datagrams));
     queues.start(&config, me, &host, log_disk.as_ref(), &log_troubles, (courier, inbox))?;
+    let log_copies =
+        log.as_ref().zip(log_disk.clone().zip(reports.flow_store.clone())).map(|(log, (disk, flows))| {
+            Copies {
+                host: host.clone(),
+                disk,
+                flows,
+                chronicle: log.chronicle.clone(),
+                troubles: log_troubles.clone(),
+            }
+        });
+    log_copies.iter().for_each(|copies| drop(tokio::spawn(copies.clone().run())));
     let runs = runs::Tended::default();
     for worker in (0..host.node.workers()).filter(|_| log.is_some()) {
         tokio::spawn(log_switch::run::<L>(host.node.clone(), worker));
@@ -116,6 +129,7 @@ pub fn start_extension<L: Layout>(
         log_disk,
         log_mail,
         log_troubles,
+        log_copies,
         runs,
         announcer,
         floods,
@@ -236,17 +250,10 @@ impl<L: Layout> Extension for Services<L> {
             let mut status =
                 status::of(&shards, self.host.plan().max_subscribers(), self.log_troubles.list());
             status.troubles.extend(forwards::warnings::<L>(&self.host.node).await);
-            if let Some((disk, flows)) = self.log_disk.as_ref().zip(self.reports.flow_store.as_ref()) {
+            if let Some(copies @ Copies { disk, flows, chronicle, .. }) = &self.log_copies {
                 status.records_to_convert += self.runs.count_due::<L>(&self.host.node).await?;
-                let owed = disk.arrears.count();
-                status.log_backlog += owed + flows.backlog();
-                let is_owing = owed > 0 || self.log_troubles.lacks_collector();
-                status.troubles.extend(is_owing.then(|| FunctionStatus::FILES_OWED.to_owned()));
-                status.troubles.extend(self.log.iter().flat_map(|log| log.chronicle.warnings()));
-                let contacts = self.host.contacts().await?;
-                status.troubles.extend(BTreeSet::from_iter(
-                    disk.doubt.trouble(&contacts).into_iter().chain(flows.doubt(&contacts)),
-                ));
+                status.log_backlog += disk.arrears.count() + flows.backlog();
+                status.troubles.extend(copies.doubts().await?.into_iter().chain(chronicle.warnings()));
             }
             self.floods.add_to(&mut status);
             self.radius.iter().for_each(|radius| radius.add_to(&mut status));

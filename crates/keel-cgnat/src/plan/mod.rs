@@ -35,7 +35,7 @@ pub use self::filter::Filter;
 pub(crate) use self::filter::read;
 pub use self::node_plan::NodePlan;
 pub(crate) use self::node_plan::within;
-use crate::block_log::{Files, FlowStore, Salvage};
+use crate::block_log::{Chronicle, Files, FlowStore, Salvage};
 use crate::process::calendar_ms;
 
 const POOL: &str = "nat.pool";
@@ -266,12 +266,41 @@ impl function::Plan for NodePlan {
         self.plan.has_log() || self.log.directory.is_some()
     }
 
+    fn copied_by(
+        &self,
+        client: keel_node::admin::Client,
+        forgotten: Vec<keel_etcd::Forgotten>,
+    ) -> Pin<Box<dyn Future<Output = Vec<[keel_state::Member; 2]>>>> {
+        Box::pin(async move {
+            let chronicle = Chronicle::of_nodes(client.members(), client.credentials()).await;
+            let pairs =
+                forgotten.iter().flat_map(|one| forgotten.iter().map(move |other| (one, other.member)));
+            pairs
+                .filter(|&(one, other)| chronicle.has_copied(&one.name, other))
+                .map(|(one, other)| [one.member, other])
+                .collect()
+        })
+    }
+
     fn check_files(
         &self,
         client: keel_node::admin::Client,
         forgotten: String,
     ) -> Pin<Box<dyn Future<Output = Result<()>>>> {
-        Box::pin(async move { crate::admin::Client(client).check_log(&forgotten).await })
+        Box::pin(async move {
+            let client = crate::admin::Client(client);
+            client.check_log(&forgotten).await?;
+            // No third node need have heard of what the two had, and flows and accounts have no numbers.
+            let mut emptied =
+                Chronicle::of_nodes(client.members(), client.credentials()).await.emptied_behind(&forgotten);
+            emptied.retain(|name| client.members().iter().any(|node| node.name == *name && !node.gone));
+            anyhow::ensure!(
+                emptied.is_empty(),
+                "the disk of {} was emptied after {forgotten} last compared its files, and may have had their second copies",
+                emptied.join(", ")
+            );
+            Ok(())
+        })
     }
 
     fn salvage_files(

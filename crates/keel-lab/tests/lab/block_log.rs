@@ -319,20 +319,30 @@ fn forget_vouches_for_neither_of_two_nodes_that_went_together_however_often_it_i
 }
 
 #[test]
-fn forget_succeeds_after_another_node_only_once_a_command_has_seen_that_copied() -> Result<()> {
+fn forget_succeeds_after_another_node_only_once_the_next_has_copied_what_they_shared() -> Result<()> {
     let lab = TestLab::up(5, &["log.directory=blocks"])?;
-    lab.cluster().stop(3)?;
+    [3, 4].into_iter().try_for_each(|node| lab.cluster().stop(node))?;
     wait::until("n3 to be forgotten", || lab.keel(&["forget", "n3", "--yes", "--wait", "0"]))?;
-    // Once n4 has stopped, nothing shows whether it had finished its part. Nor does it if n4 has been back meanwhile.
-    for _ in 0..2 {
-        lab.cluster().wait_until_protected_without(3)?;
-        lab.expect_no_warning()?;
-        lab.cluster().stop(4)?;
-        expect_forget_to_fail(&lab, "n4", "only on n4 and n3")?;
-        lab.cluster().start_stopped(4)?;
-    }
+    // The others have finished their parts, but n4 has not. Nor has it if it has been back with a disk that it could not read.
+    expect_forget_to_fail(&lab, "n4", "only on n4 and n3")?;
+    let folder = lab.cluster().site().path("blocks/n4");
+    let has_n4s_word = || -> Result<bool> {
+        let facts: serde_json::Value =
+            serde_json::from_slice(&fs::read(lab.cluster().site().path("blocks/n0/chronicle.json"))?)?;
+        Ok(facts["disks"]["n4"]["copied"].as_object().is_some_and(|it| !it.is_empty()))
+    };
+    fs::write(folder.join("flows"), "no folder")?;
+    lab.cluster().start_stopped(4)?;
     lab.cluster().wait_until_protected_without(3)?;
-    wait::until("n3 to be seen copied", || lab.keel(&["forget", "n3", "--yes"]))?;
+    wait::sleep(Duration::from_secs(4))?;
+    lab.cluster().stop(4)?;
+    expect_forget_to_fail(&lab, "n4", "only on n4 and n3")?;
+
+    // No command sees it finish.
+    fs::remove_file(folder.join("flows"))?;
+    lab.cluster().start_stopped(4)?;
+    lab.cluster().wait_until_protected_without(3)?;
+    wait::until("n4 to say that it has finished", || has_n4s_word()?.then_some(()).context("not yet"))?;
     lab.cluster().stop(4)?;
     wait::until("`keel forget` to succeed", || lab.keel(&["forget", "n4", "--yes"])).map(drop)
 }

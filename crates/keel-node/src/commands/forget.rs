@@ -112,12 +112,12 @@ impl Forget {
             client.record_command().await;
             say!("{name} is forgotten. If it is started again, it joins with no state.");
             if let Some(folder) = &self.folder {
-                self.see_copied(&etcd, &client, node.member).await?;
+                self.see_copied(&etcd, &client, &*plan, node.member).await?;
                 let salvage = plan.salvage_files(Client::find(config).await?, folder.clone());
                 let folder = folder.display();
                 let rescued = salvage.await.with_context(|| format!("{folder} is not safe to take away"))?;
                 // Whatever it shared with another forgotten node is safe now.
-                etcd.note_copied(&[node.member], calendar_ms()).await?;
+                etcd.note_copied(&[(node.member, vec![node.member])], calendar_ms()).await?;
                 if rescued > 0 {
                     say!("{rescued} lines of the log were only in {folder}, and have been copied.");
                 }
@@ -128,7 +128,7 @@ impl Forget {
                     "{name} may have the last copy of some of the log; start it again until `keel forget` succeeds for \
                      the node that was forgotten before, or keep its folder as an archive"
                 );
-                let also_gone = self.see_copied(&etcd, &client, node.member).await?.join(", ");
+                let also_gone = self.see_copied(&etcd, &client, &*plan, node.member).await?.join(", ");
                 ensure!(
                     also_gone.is_empty(),
                     "the other nodes have copied all that they have of the log, but it is not known whether some of it \
@@ -162,8 +162,14 @@ impl Forget {
     }
 
     /// Waits until the files of every forgotten node have been copied. Returns the names of those that went together with this
-    /// `run`, in that no command had seen the one copied when the next was forgotten, and that have not been back since.
-    async fn see_copied(&self, etcd: &Etcd, client: &Client, run: Member) -> Result<Vec<String>> {
+    /// `run`, in that the one was not known to be copied when the next stopped, and that have not been back since.
+    async fn see_copied(
+        &self,
+        etcd: &Etcd,
+        client: &Client,
+        plan: &dyn Plan,
+        run: Member,
+    ) -> Result<Vec<String>> {
         let mut roll = etcd.roll().await?;
         let uncopied = loop {
             let uncopied = Vec::from_iter(roll.uncopied().map(|it| it.member));
@@ -174,11 +180,20 @@ impl Forget {
                 break uncopied;
             }
         };
-        etcd.note_copied(&uncopied, calendar_ms()).await?;
+        let parted = plan
+            .copied_by(client.with_members(roll.running.clone()), roll.uncopied().cloned().collect())
+            .await;
+        let are_together = |one, other| !parted.contains(&[one, other]) && !parted.contains(&[other, one]);
+        let with = |one| (one, uncopied.iter().copied().filter(|&other| are_together(one, other)).collect());
+        etcd.note_copied(&Vec::from_iter(uncopied.iter().copied().map(with)), calendar_ms()).await?;
         let own = roll.forgotten.iter().find(|it| it.member == run);
         Ok(match &own.with_context(|| format!("{} has started again", self.node))?.copied {
             Some(copied) => copied.without.clone(),
-            None => roll.uncopied().filter(|it| it.member != run).map(|it| it.name.clone()).collect(),
+            None => roll
+                .uncopied()
+                .filter(|it| it.member != run && are_together(run, it.member))
+                .map(|it| it.name.clone())
+                .collect(),
         })
     }
 

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ipnet::IpNet;
+use keel_etcd::Forgotten;
 use keel_packet::rss::{Abilities, Lanes};
-use keel_state::{DerivedSize, Format, Formats, ShardId, Side, TableSize};
+use keel_state::{DerivedSize, Format, Formats, Member, ShardId, Side, TableSize};
 
 use super::policy::Policy;
 use super::records::Records;
@@ -150,6 +151,15 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
     /// Whether nodes keep files for each other, of which a node that is forgotten takes a copy away.
     fn keeps_files(&self) -> bool {
         false
+    }
+
+    /// The pairs of these `forgotten` nodes of which the first, while it still ran, had copied all that it shared with the second.
+    fn copied_by(
+        &self,
+        _client: Client,
+        _forgotten: Vec<Forgotten>,
+    ) -> Pin<Box<dyn Future<Output = Vec<[Member; 2]>>>> {
+        Box::pin(async { Vec::new() })
     }
 
     /// Fails if something of those files is on none of the nodes that are left. `forget` asks once they have been copied.

@@ -98,6 +98,12 @@ impl Handle {
         self.inspect_control_thread(ControlThread::contacts).await
     }
 
+    /// The runs that an operator has declared to be over. `None` if the node is too busy to say.
+    pub async fn forgotten(&self) -> Option<Vec<Member>> {
+        let nodes = self.inspect_control_thread(ControlThread::registrations).await?;
+        Some(nodes.into_iter().filter(|node| node.gone).map(|node| node.member).collect())
+    }
+
     /// The format that the cluster writes. `None` if the node is too busy to say.
     pub async fn format(&self) -> Option<keel_state::Format> {
         self.inspect_control_thread(ControlThread::format).await

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::{Chronicle, Facts, Feed};
+use super::{Chronicle, Disk, Facts, Feed};
 use crate::block_log::files::replace;
 use crate::block_log::requests::{PATIENCE, ask};
 use crate::block_log::{Contacts, Files, Host, NO_LOG, latest, runtime};
@@ -104,10 +104,24 @@ pub(crate) async fn consult(
     Answers(nodes.into_iter().map(exchange).collect::<JoinSet<_>>().join_all().await.into_iter().collect())
 }
 
+impl Chronicle {
+    /// What those of the `nodes` know that are not forgotten.
+    pub async fn of_nodes(nodes: &[Registration], credentials: &Credentials) -> Self {
+        let chronicle = Self::new("", &credentials.cluster, None);
+        consult(&chronicle, nodes.iter().filter(|node| !node.gone), credentials).await;
+        chronicle
+    }
+}
+
 /// As a run of the node begins, before it writes or sends anything. A disk that fails is tried again by [`run`].
 pub(in crate::block_log) fn begin(files: &Files) {
     files.chronicle.state().is_asking = true;
-    files.chronicle.note_loss();
+    let is_empty = files.hung.guard(files.root(), |root, _| Ok(fs::read_dir(root)?.next().is_none()));
+    if is_empty.unwrap_or(false) {
+        files.chronicle.note_empty()
+    } else {
+        files.chronicle.note_loss()
+    }
     let _ = load(files);
 }
 
@@ -131,13 +145,17 @@ pub(in crate::block_log) fn run(files: &Files, host: &impl Host, credentials: &C
     })
 }
 
-async fn tell_peers(chronicle: &Chronicle, contacts: &Contacts, credentials: &Credentials) -> bool {
+pub(super) async fn tell_peers(
+    chronicle: &Chronicle,
+    contacts: &Contacts,
+    credentials: &Credentials,
+) -> bool {
     chronicle.state().present = contacts.present.iter().map(|node| node.name.clone()).collect();
-    consult(chronicle, contacts.ranked().into_iter().take(TOLD), credentials)
-        .await
-        .0
-        .values()
-        .any(Result::is_ok)
+    let safe_ms = chronicle.state().facts.disks.get(&chronicle.0.node).map_or(0, Disk::safe_until_ms);
+    let answers = consult(chronicle, contacts.ranked().into_iter().take(TOLD), credentials).await;
+    // Even if none has answered, as an earlier release never will.
+    chronicle.state().told_ms = safe_ms;
+    answers.0.values().any(Result::is_ok)
 }
 
 /// Where an earlier release has left no file, its last checkpoint names the cluster.
@@ -169,7 +187,7 @@ fn notice_loss(files: &Files) {
     let is_on_disk = files.chronicle.state().is_on_disk;
     if is_on_disk && matches!(files.hung.guard(&path(files), |path, _| fs::exists(path)), Ok(false)) {
         files.chronicle.state().is_on_disk = false;
-        files.chronicle.note_loss();
+        files.chronicle.note_empty();
     }
 }
 

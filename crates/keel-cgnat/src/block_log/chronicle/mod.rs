@@ -4,6 +4,7 @@
 //! versions can be merged, in any order, so the loss of some of these files costs nothing.
 
 mod clusters;
+mod disks;
 mod feed;
 pub(super) mod keeper;
 mod periods;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 pub(super) use self::clusters::{Cluster, Clusters};
+use self::disks::Disk;
 use self::feed::Standing;
 pub(crate) use self::feed::{Feed, in_seconds};
 pub(crate) use self::keeper::{Exchange, consult};
@@ -35,14 +37,6 @@ pub(crate) struct Facts {
     feeds: BTreeMap<String, Standing>,
     /// By the name of its node.
     disks: BTreeMap<String, Disk>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Disk {
-    /// It has lost nothing since then. Nobody knows what becomes of a disk while its node is down, so that is no earlier than its run.
-    watched_from_ms: u64,
-    /// All that it had at this time was then found on other disks: the hours, and the flows.
-    compared_ms: [u64; 2],
 }
 
 /// One node's copy, or a command's.
@@ -65,6 +59,8 @@ struct State {
     feeds: BTreeMap<Feed, String>,
     /// The names of the nodes that were last in contact.
     present: BTreeSet<String>,
+    /// The last comparison of this node's hours that other nodes have been told of.
+    told_ms: u64,
     is_loaded: bool,
     is_on_disk: bool,
     /// Whether it has yet to hear what the others know.
@@ -169,41 +165,6 @@ impl Chronicle {
         self.state().is_asking
     }
 
-    /// This node's disk may have lost files by now.
-    pub(super) fn note_loss(&self) {
-        self.change_disk(|disk| {
-            disk.watched_from_ms = calendar_ms().max(disk.watched_from_ms.saturating_add(1))
-        });
-    }
-
-    /// Every other node has taken part in a comparison that began at that time, and has shown all these files to have second copies.
-    pub(super) fn note_compared(&self, kind: EventKind, time_ms: u64) {
-        self.change_disk(|disk| {
-            advance(&mut disk.compared_ms[usize::from(kind == EventKind::Flows)], time_ms)
-        });
-    }
-
-    fn change_disk(&self, change: impl FnOnce(&mut Disk)) {
-        change(self.state().facts.disks.entry(self.0.node.clone()).or_default());
-        self.0.news.notify_one();
-    }
-
-    /// That node's disk has lost nothing since then.
-    pub(super) fn watched_from_ms(&self, node: &str) -> Option<u64> {
-        self.state().facts.disks.get(node).map(|disk| disk.watched_from_ms)
-    }
-
-    /// Whether the node `keeper` must still have every copy that it was given of the events of `node`, from that time on.
-    fn has_kept(&self, keeper: &str, node: &str, kind: EventKind, from_ms: u64) -> bool {
-        let compared_ms = self
-            .state()
-            .facts
-            .disks
-            .get(node)
-            .map(|it| it.compared_ms[usize::from(kind == EventKind::Flows)]);
-        self.watched_from_ms(keeper).is_some_and(|since_ms| since_ms < from_ms.max(compared_ms.unwrap_or(0)))
-    }
-
     fn facts(&self) -> Facts {
         self.state().facts.clone()
     }
@@ -215,10 +176,7 @@ impl Chronicle {
             is_news |= facts.feeds.entry(key).or_default().merge(standing);
         }
         for (node, disk) in disks {
-            let known = facts.disks.entry(node).or_default();
-            is_news |= known.watched_from_ms < disk.watched_from_ms;
-            known.watched_from_ms = known.watched_from_ms.max(disk.watched_from_ms);
-            known.compared_ms.iter_mut().zip(disk.compared_ms).for_each(|(known, it)| advance(known, it));
+            is_news |= facts.disks.entry(node).or_default().merge(disk);
         }
         if is_news {
             self.0.news.notify_one();

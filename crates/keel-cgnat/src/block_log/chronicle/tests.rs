@@ -13,7 +13,9 @@ use keel_state::{ShardId, Time};
 use super::*;
 use crate::block_log::arrears::Arrears;
 use crate::block_log::cursor::{Source, this_hour};
-use crate::block_log::fixtures::{Scratch, credentials, event, flow, plan_with_blocks_of, registration};
+use crate::block_log::fixtures::{
+    Scratch, contacts, credentials, event, flow, plan_with_blocks_of, registration,
+};
 use crate::block_log::format::Format;
 use crate::block_log::syslog::Syslog;
 use crate::block_log::{Files, FlowStore, HOUR_MS, Request, Response};
@@ -239,6 +241,40 @@ async fn a_disk_stands_in_for_an_absent_node_only_if_it_has_been_watched_since_t
     assert!(!is_doubted(&keeper, 0).await);
     fs::remove_dir_all(keeper.root()).unwrap();
     assert!(is_doubted(&keeper, 0).await, "its disk was swapped while it ran");
+}
+
+#[tokio::test]
+async fn a_disk_that_is_emptied_is_held_against_a_node_until_that_has_compared_with_it_and_said_so() {
+    let root = Scratch::new();
+    let [away, keeper] = [0, 1].map(|node| start(&root, node));
+    talk(&away.chronicle, &keeper).await;
+    let look = async |other: &Files| {
+        let mut view = contacts(&[serving(&away).await, serving(other).await], 0, &[]);
+        view.me.name = "n0".to_owned();
+        keeper::tell_peers(&away.chronicle, &view, &credentials()).await;
+        (other.chronicle.emptied_behind("n0"), away.chronicle.owes_comparison())
+    };
+    keeper::save(&keeper).unwrap();
+    assert_eq!(look(&start(&root, 1)).await, (vec![], false), "it has only restarted");
+    assert_eq!(look(&start(&root, 2)).await, (vec![], false), "that is a new node");
+    fs::remove_dir_all(keeper.root()).unwrap();
+    let keeper = start(&root, 1);
+    assert_eq!(look(&keeper).await, (vec!["n1".to_owned()], true));
+    away.chronicle.note_compared(EventKind::Blocks, tick());
+    assert!(away.chronicle.owes_comparison());
+    assert_eq!(look(&keeper).await, (vec![], false));
+}
+
+#[tokio::test]
+async fn a_nodes_word_that_it_has_copied_a_forgotten_run_outlasts_it_and_holds_for_no_other_run() {
+    let (root, run) = (Scratch::new(), registration(7, '.', "127.0.0.1:1".parse().unwrap()).member);
+    let [first, second] = [0, 1].map(|node| start(&root, node));
+    first.chronicle.note_copied(vec![run]);
+    talk(&first.chronicle, &second).await;
+    let later = keel_state::Member { incarnation: run.incarnation + 1, ..run };
+    let words =
+        [("n0", run), ("n0", later), ("n1", run)].map(|(node, run)| second.chronicle.has_copied(node, run));
+    assert_eq!(words, [true, false, false]);
 }
 
 #[test]

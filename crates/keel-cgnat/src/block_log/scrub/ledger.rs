@@ -6,10 +6,14 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use keel_state::Since;
 use serde::{Deserialize, Serialize};
 
-use crate::block_log::Files;
 use crate::block_log::hung::Hung;
+use crate::block_log::{Files, HOUR_MS};
+
+/// Damage need not change a file's size or date. So each hour is read again after this long.
+const LAPSE_MS: u64 = 30 * 24 * HOUR_MS;
 
 /// Every line of an hour was found on the disks of these witnesses.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +24,9 @@ pub(super) struct Proof {
     pub witnesses: BTreeMap<String, u64>,
     /// One whose files have since been seen to differ. If it goes away, it cannot be taken to have the lines.
     pub doubted: Option<String>,
+    /// When the lines were last read for it. Earlier versions did not note that.
+    #[serde(default, skip_serializing_if = "Since::<17>::omits", deserialize_with = "Since::<17>::read")]
+    pub read_ms: u64,
 }
 
 pub(super) struct Ledger {
@@ -52,6 +59,14 @@ impl Ledger {
             proof.doubted = differs(hour, proof);
             self.is_saved &= proof.doubted.is_none();
         }
+    }
+
+    /// One hour that is due to be read again. It is then not due for as long again, whatever comes of that, so that it holds up no other.
+    pub fn take_lapsed(&mut self, now_ms: u64) -> Option<u64> {
+        let (&hour, proof) =
+            self.proofs.iter_mut().rev().find(|(_, it)| it.read_ms.abs_diff(now_ms) > LAPSE_MS)?;
+        (proof.read_ms, self.is_saved) = (now_ms, false);
+        Some(hour)
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(&u64) -> bool) {

@@ -207,9 +207,15 @@ impl Scrubber {
         ledger.doubt(|hour, proof| pass.changed_witness(proof, hour));
         ledger.save();
         let found_short = || note_copies(&self.troubles, &Err::<(), _>(anyhow!("they are being copied")));
+        // Not while a witness may be away, or the hour would be copied elsewhere.
+        let lapsed = (contacts.absent.is_empty() && !pass.has_silent_peer())
+            .then(|| ledger.take_lapsed(began_ms))
+            .flatten();
         let (mut failure, mut saved_at) = (None, Instant::now());
         for (&hour, listed) in own.hours.iter().rev() {
-            if let Some(proof) = ledger.get(hour).filter(|proof| pass.upholds(proof, hour, listed)) {
+            if let Some(proof) =
+                ledger.get(hour).filter(|proof| lapsed != Some(hour) && pass.upholds(proof, hour, listed))
+            {
                 failure = pass.check_doubt(proof).err().or(failure);
                 continue;
             }

@@ -13,6 +13,7 @@ use crate::block_log::inventory::{FileId, Hour, Listing, Page, Query, Reply, dig
 use crate::block_log::requests::DiskError;
 use crate::block_log::{Contacts, Files, LocalDisk, line};
 use crate::config::Credentials;
+use crate::process::calendar_ms;
 
 /// A node whose disk can be the second for this one's lines.
 struct Peer<'a> {
@@ -134,8 +135,15 @@ impl<'a> Pass<'a> {
         if can_wait && self.is_waiting.get() || self.peers.is_empty() && self.has_silent_peer() {
             return self.check_all_heard().map(|()| None);
         }
-        let (mut proof, mut failure) =
-            (Some(Proof { stamp: own.stamp, witnesses: BTreeMap::new(), doubted: None }), None);
+        let (mut proof, mut failure) = (
+            Some(Proof {
+                stamp: own.stamp,
+                witnesses: BTreeMap::new(),
+                doubted: None,
+                read_ms: calendar_ms(),
+            }),
+            None,
+        );
         for (&shard, &len) in own.lengths.iter().filter(|_| !targets.is_empty()) {
             let file = FileId { hour, shard };
             let outcome = async {
