@@ -39,5 +39,17 @@ Four nodes and two servers of the API on four CPUs, in the `quick` profile, with
 
 All 340 requests got a 200 and a version of their own. An edit took 5.6 entries of the log and 107 kB of the database.
 
-**10,000 edits were not run**: at this rate they take over three hours. By arithmetic, 6,000 entries are 1,070 edits, the heap then stops growing at about 300 MB, and compaction holds the database near 50 MB.
-That grows with the policy, so twice as many forwards would pass 500 MB after a thousand edits.
+A longer run had the `release` programs, etcd 3.4, crowded CPUs and one client. A member's server was killed after 1,500 edits, and restarted 20 s later.
+
+| Edits | Each member's resident memory |
+|---:|---|
+| 400 | 175 to 190 MB |
+| 1,000 | 318 to 337 MB |
+| 1,400 | 348 to 372 MB |
+| 2,600 | 354 to 362 MB |
+| 4,164 | 339 to 370 MB |
+
+All got a 200 and a version of their own. No member ever had over 381 MB. It stops growing at about 1,100 edits, when etcd begins to drop its oldest entries.
+
+**10,000 edits were not run**: these took 76 minutes. About 120 more were made in their midst, each as soon as the last was stored, and that was no faster: the server spends its time on copying and checking the policy, with no hot spot.
+The level grows with the policy, so by arithmetic twice as many forwards would pass 500 MB after a thousand edits.
