@@ -29,11 +29,26 @@ def tap(namespace: str, link: str) -> socket.socket:
     return made
 
 
+class Taps:
+    """The hosts' links, by place. The thread that makes them is left in one of the lab's namespaces."""
+
+    def __init__(self, lab: str, has_realms: bool) -> None:
+        self.links = {"inside": "uplink", "outside": "uplink"} | {it: f"uplink{it}" for it in REALMS if has_realms}
+        self.ends = {place: tap(f"{lab}-{'outside' if place == 'outside' else 'inside'}", link) for place, link in self.links.items()}
+
+    def send(self, source: End, data: bytes) -> None:
+        place = source.place if source.place in self.links else "inside"
+        self.ends[place].sendto(data, (self.links[place], 0x86DD if data[0] >> 4 == 6 else 0x0800, 0, 0, ROUTER))
+
+    def assert_none_missed(self) -> None:
+        missed = sum(int.from_bytes(end.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8)[4:], "little") for end in self.ends.values())
+        assert not missed, f"the client missed {missed} packets"
+
+
 class Client:
     def __init__(self, lab: str, out: TextIO, seed: int, scenario: dict) -> None:
         self.out, self.dice, self.timeout = out, Random(seed), scenario["timeout"]
-        self.links = {"inside": "uplink", "outside": "uplink"} | {it: f"uplink{it}" for it in REALMS if "realm" in scenario["kinds"]}
-        self.taps = {place: tap(f"{lab}-{'outside' if place == 'outside' else 'inside'}", link) for place, link in self.links.items()}
+        self.taps = Taps(lab, "realm" in scenario["kinds"])
         self.calls: list[Call] = []
         self.senders: list[tuple[int, str]] = []  # the call and the role, by tag
         self.arrived: set[int] = set()
@@ -50,14 +65,13 @@ class Client:
             source = source._replace(port=9) if call.protocol in (TCP, UDP) and tag % 2 else elsewhere
         packet = Packet(tag, call.protocol, source, destination)
         data = build_error(packet) if role == "error" else build(packet, role != "caller", flags, self.dice.choice([8, 8, 600]))
-        place = source.place if source.place in self.links else "inside"
         self.senders.append((number, role))
         self.note("sent", time.time(), tag, number, role, flags, destination)
-        self.taps[place].sendto(data, (self.links[place], 0x86DD if data[0] >> 4 == 6 else 0x0800, 0, 0, ROUTER))
+        self.taps.send(source, data)
         return tag
 
     def receive(self) -> None:
-        for place, end in self.taps.items():
+        for place, end in self.taps.ends.items():
             with contextlib.suppress(BlockingIOError):
                 while True:
                     if packet := read(place, end.recv(2048, socket.MSG_DONTWAIT)):
@@ -108,5 +122,4 @@ def run(lab: str, file: str, seed: int, scenario: dict, forwards: list[Forward],
             if time.time() > asleep + STALL_S:
                 client.note("stall", asleep, time.time())
             client.receive()
-        missed = sum(int.from_bytes(end.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8)[4:], "little") for end in client.taps.values())
-        assert not missed, f"the client missed {missed} packets"
+        client.taps.assert_none_missed()

@@ -175,12 +175,16 @@ def routing_daemon_pauses(lab: Lab) -> None:
     outlast(lab)
 
 
-@episode("kinds")
-def split_without_beacons(lab: Lab) -> None:
+def stop_beacons(lab: Lab) -> None:
     own = ", ".join(f"203.0.113.{first + node} . 203.0.113.{first + node}" for node in lab.nodes for first in (10, 138))
     chain = f"type filter hook prerouting priority -400; udp dport 3785 ip saddr . ip daddr != {{ {own} }} drop;"
     lab.inflict("no beacons", lambda: [lab.run(it, "nft -f -", f"table ip beacons {{ chain c {{ {chain} }}; }}") for it in ROUTERS],
                 lambda: [lab.run(it, "nft delete table ip beacons") for it in ROUTERS])
+
+
+@episode("kinds")
+def split_without_beacons(lab: Lab) -> None:
+    stop_beacons(lab)
     lab.dice.choice([split_for_long, split_one_way_for_long, workers_split_for_long, owners_change_after_a_split])(lab)
 
 

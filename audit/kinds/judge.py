@@ -57,6 +57,7 @@ class Judge:
     def __init__(self, record: Record) -> None:
         self.record, self.notes, self.scenario = record, record.notes, record.scenario
         self.checked: dict[str, int] = collections.Counter()
+        self.excused: dict[str, int] = collections.Counter()
         self.breaches: dict[str, list[tuple[float, tuple]]] = collections.defaultdict(list)
         self.lives = [life for call in record.calls for life in lives_of(record, call)]
         self.troubled = [(it["start"] - 0.2, it["end"] + 0.5) for it in self.notes["episode"]]
@@ -78,6 +79,7 @@ class Judge:
         self.by_ends = {(it.protocol, it.dialled, it.caller): it for it in record.calls}
         self.aimed = aimed = self.aimed_at_each()
         self.open = {call: may_be_live(call, sent, timeout, self.known_faults(call)) for call, sent in aimed.items()}
+        self.unaided = {call: may_be_live(call, sent, timeout, []) for call, sent in aimed.items()}
         self.kept = {call: may_be_live(call, sent, timeout, faults) for call, sent in aimed.items()}
         self.judge_notes()
         self.judge_lives()
@@ -142,8 +144,11 @@ class Judge:
             self.check("strangers", not sent.arrivals, sent.time, call, sent)
             return
         spans = self.kept if call.caller.place == "outside" else self.open
-        if sent.role != "caller" and not sent.arrivals and not is_in(spans[call], sent.time):
-            self.check("untouched" if is_in(self.unrouted, sent.time) else "expiry", True, sent.time)
+        if sent.role != "caller" and not is_in(self.unaided[call], sent.time):
+            if is_in(spans[call], sent.time):
+                self.excused["expiry"] += 1
+            elif not sent.arrivals:
+                self.check("untouched" if is_in(self.unrouted, sent.time) else "expiry", True, sent.time)
         for time, packet in sent.arrivals:
             is_right = packet.destination == call.callee
             if sent.role != "caller" and (reached := self.by_ends.get(packet[1:4])):
