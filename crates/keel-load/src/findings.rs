@@ -137,6 +137,7 @@ impl Findings {
             timeline.phases.iter().zip(&phases).flat_map(|(phase, found)| found.missed(phase)).collect();
         let worst = phases.iter().fold(PhaseFindings::default(), PhaseFindings::worse);
         missed.extend((survival.flows_with_probes_dropped > 0).then_some("probe_tries"));
+        missed.extend((survival.flows_excused > survival.flows_swept).then_some("probes_answered"));
         missed.extend((record.canaries < scenario.canaries.len()).then_some("canaries"));
         let expired_sent = record.hostile.get(<&str>::from(HostileKind::Expired)).copied().unwrap_or(0);
         missed.extend((record.expired_withheld > expired_sent).then_some("expired_sent"));

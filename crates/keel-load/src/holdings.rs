@@ -1,7 +1,7 @@
 //! Which flow held which external port, and when.
 //!
 //! A port may pass between lanes and between machines, so nothing can be judged until the run is over. This is the
-//! one part of a record that grows with the run: by 20 bytes for each flow.
+//! one part of a record that grows with the run: by 24 bytes for each flow.
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,7 @@ pub(crate) struct Holding {
     until_ms: u32,
     /// From then on its own subscriber may take the port for another flow.
     closed_ms: u32,
-    /// The low bits of that one's address.
-    subscriber: u8,
+    subscriber: u32,
 }
 
 fn millis(millis: Nanos) -> u32 {
@@ -40,11 +39,7 @@ impl Holding {
 
     /// The same for a flow of this `subscriber`, which may have been `closed` by FINs at some time.
     pub fn of(self, subscriber: u32, closed: Option<Nanos>) -> Self {
-        Self {
-            subscriber: subscriber as u8,
-            closed_ms: closed.map_or(self.until_ms, |it| millis(it / MILLISECOND)),
-            ..self
-        }
+        Self { subscriber, closed_ms: closed.map_or(self.until_ms, |it| millis(it / MILLISECOND)), ..self }
     }
 
     fn place(&self) -> u64 {
@@ -137,7 +132,7 @@ mod tests {
 
     #[test]
     fn only_its_own_subscriber_may_take_a_closed_connections_port_and_only_once_it_is_closed() {
-        for (subscriber, from, is_breach) in [(7, 5, false), (7, 3, true), (8, 5, true)] {
+        for (subscriber, from, is_breach) in [(7, 5, false), (7, 3, true), (8, 5, true), (7 + 256, 5, true)] {
             let (mut all, mut found) = (Holdings::default(), false);
             all.push(Holding::new(true, (1, 1), SECOND, 9 * SECOND).of(7, Some(4 * SECOND)));
             all.push(Holding::new(true, (1, 1), from * SECOND, 20 * SECOND).of(subscriber, None));

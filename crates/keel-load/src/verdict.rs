@@ -64,6 +64,7 @@ impl Verdict {
         self.unjudged.extend(other.unjudged);
         let (ours, theirs) = (&mut self.survival, other.survival);
         ours.flows_listed += theirs.flows_listed;
+        ours.flows_excused += theirs.flows_excused;
         ours.flows_unjudged += theirs.flows_unjudged;
         ours.flows_stalled += theirs.flows_stalled;
         ours.flows_swept += theirs.flows_swept;

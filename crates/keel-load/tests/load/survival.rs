@@ -226,8 +226,17 @@ fn nor_by_random_losses_that_never_end() {
 fn nor_by_expiring_after_three_tries_while_everything_is_dropped() {
     let findings =
         Rig::new(BUSY).judge(|nat, frame| (!frame.is_in(6.05..9.05)).then(|| nat.forward(frame)).flatten());
-    assert_misses(&findings, &["probe_tries"]);
+    assert_misses(&findings, &["probe_tries", "probes_answered"]);
     assert!(findings.survival.flows_with_probes_dropped > findings.survival.flows_swept as u64);
+}
+
+/// Every flow is lost, the listings hide that, and none lives long enough for three tries.
+#[test]
+fn a_run_in_which_most_probed_flows_never_answered_does_not_pass() {
+    let findings = Rig::new(&BUSY.replace("_s = 5", "_s = 2"))
+        .judge(|nat, frame| (!frame.is_in(AFTER_LOAD)).then(|| nat.forward(frame)).flatten());
+    assert_misses(&findings, &["probes_answered"]);
+    assert!(findings.survival.flows_swept == 0 && findings.survival.flows_excused > 1000);
 }
 
 #[test]
