@@ -19,6 +19,7 @@ case $2 in *timed*) mkdir timing && sleep 0.3 && rmdir timing || exit ;; esac
 case $2 in *ending*) echo "A lab ends." ;; esac
 case $2 in *wrong*) trap 'echo "Error: a flow was lost"; echo "Error: interrupted"; exit 1' TERM ;; esac
 case $2 in *waiting*) trap 'echo "Error: interrupted"; exit 1' TERM ;; esac
+case $2 in *stalled*) echo "The test is unjudged: it stalled" ;; esac
 case $2 in *slow*) sleep 2 ;; esac
 case $2 in *fails*) [ "$(grep -c "$2" starts)" -gt 1 ] ;; esac
 """
@@ -65,6 +66,12 @@ class RunApart(unittest.TestCase):
 
     def test_one_whose_error_is_the_interruption_is_void(self):
         self.assertEqual(self.play(["slow_waiting"], steal=1), ([], {"slow_waiting": 5}))
+
+    def test_one_that_only_a_stall_has_excused_is_unjudged_and_one_that_fails_all_the_same_has_failed(self):
+        self.script.update(seconds_stolen=lambda cpus: 0)
+        suite = self.suite(["sound", "stalled", "stalled_fails"])
+        suite.run()
+        self.assertEqual((suite.unjudged, list(suite.failures)), ({"stalled": "it stalled"}, ["stalled_fails"]))
 
     def test_timed_tests_run_one_at_a_time_though_there_is_room_for_more(self):
         self.assertEqual(self.play(["timed_1", "timed_2", "timed_3"], steal=0, CPUS_FOR={"timed": 1}), ([], {}))

@@ -7,7 +7,7 @@ use anyhow::Result;
 use keel_lab::system::command;
 use serde_json::Value;
 
-use crate::support::machine::{HARMFUL_STALL, StallWatch};
+use crate::support::machine::{HARMFUL_STALL, StallWatch, leave_unjudged};
 use crate::support::{KEEL_LAB, Kind, Turn};
 
 const HARBORLINE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/harborline.toml");
@@ -33,6 +33,7 @@ fn the_peer_carries_a_small_workload_and_is_judged() -> Result<()> {
     if report["false_failovers"] != 0 {
         // VRRP fails over when the machine stalls, and conntrackd's copy has no counters, no windows and not every flow.
         assert!(stall >= HARMFUL_STALL, "the machine stalled for only {stall:?}: {report:#}");
+        leave_unjudged(format_args!("VRRP failed over, and the machine had stalled for {stall:?}"));
         return Ok(());
     }
     // Not `duplicate_port`: Linux gives one port to several flows if their servers differ.

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use keel_lab::Spec;
 use keel_lab::traffic::{Load, Traffic};
 
-use crate::support::machine::StallWatch;
+use crate::support::machine::{StallWatch, leave_unjudged};
 use crate::support::promises::expect_promises_kept;
 use crate::support::{Kind, TestLab, spec};
 
@@ -17,8 +17,8 @@ const LOAD: Load = Load { tcp_streams: 0, udp_streams: 36, new_flow_every: None 
 
 /// The victim leads etcd too, so the takeover has to wait for an election.
 ///
-/// The part of the outage in which one of the machine's CPUs was taken from all its programs is taken off. So this is exact on a quiet machine, and shows
-/// little on one whose host is busy. The simulator holds takeovers to the same limit by its own clock.
+/// The part of the outage in which one of the machine's CPUs was taken from all its programs is taken off. If it is in time only so,
+/// the test is unjudged. The simulator holds takeovers to the same limit by its own clock.
 #[test]
 fn no_flow_stops_for_over_300_ms_after_a_kill() -> Result<()> {
     Kind::Timed.declare()?;
@@ -81,6 +81,9 @@ fn expect_quick_takeover(lab: &TestLab, traffic: Traffic, victim: usize) -> Resu
     let account = format!("flows stopped for {outage:?}, and the machine stalled for {stalled:?}");
     println!("{account}");
     ensure!(outage <= PROMISED + stalled, "the takeover was too slow: {account}");
+    if outage > PROMISED {
+        leave_unjudged(format_args!("{account}"));
+    }
     lab.cluster().wait_until_protected_without(victim)?;
     expect_promises_kept(lab, traffic)
 }

@@ -23,6 +23,11 @@ pub const HARMFUL_STALL: Duration = Duration::from_millis(10);
 /// Once a stall is over, a node sends at once, and its echo follows within the next beat. Two of the longest beats cover that.
 const RECOVERY: Duration = Duration::from_millis(20);
 
+/// For a test that passes only since the machine stalled. `scripts/run-apart` counts it as unjudged, and not as passed.
+pub fn leave_unjudged(why: std::fmt::Arguments<'_>) {
+    println!("The test is unjudged: {why}");
+}
+
 /// By the calendar, as the nodes' logs are.
 pub type Span = Range<SystemTime>;
 

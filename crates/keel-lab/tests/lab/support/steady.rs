@@ -12,7 +12,7 @@ use jiff::Timestamp;
 use keel_lab::addresses::Side;
 use keel_lab::cluster::node_name;
 
-use super::machine::StallWatch;
+use super::machine::{StallWatch, leave_unjudged};
 use super::{Kind, TestLab};
 
 /// The ceiling of the failure timeout, and of BFD's detection time.
@@ -53,11 +53,12 @@ impl SteadyLab {
     pub fn expect_timely_heartbeats(&self) -> Result<()> {
         let proposal = longest_proposal(self)?;
         let stall = self.watch.so_far().most_within(LONGEST_SILENCE);
-        let allowed = self.first_proposal.max(HEARTBEAT + 3 * (MOST_LATENESS + stall));
-        ensure!(
-            proposal <= allowed,
-            "heartbeats came so late that a node asks for a timeout of {proposal:?}"
-        );
+        let allowed = |stall| self.first_proposal.max(HEARTBEAT + 3 * (MOST_LATENESS + stall));
+        let account = format!("heartbeats came so late that a node asks for a timeout of {proposal:?}");
+        ensure!(proposal <= allowed(stall), "{account}");
+        if proposal > allowed(Duration::ZERO) {
+            leave_unjudged(format_args!("the machine stalled for {stall:?}, and {account}"));
+        }
         Ok(())
     }
 
@@ -112,7 +113,7 @@ impl SteadyLab {
         let stall = self.watch.so_far().cause_of_silence(at);
         let stall =
             stall.with_context(|| format!("no stall of the machine came just before this: {line}"))?;
-        println!("The machine had stalled for {stall:?} before this: {line}");
+        leave_unjudged(format_args!("the machine had stalled for {stall:?} before this: {line}"));
         Ok(())
     }
 }
