@@ -395,3 +395,40 @@ The same reading found these in the product, the bench and the manual. None was 
 
 Promises 2 and 3 are weaker than they were by the two exceptions above: ports of closed connections, and room for callers without a flood. No other promise, limit or step of an upgrade was found to be lost from the manual.
 Nothing was found that lets a packet out before its state is on two nodes, or that changes what format 15 sends or stores. The reading did not cover the drivers for DPDK and AF_XDP in depth, the API's TLS, or the MIB.
+
+## The changes from `a0e5af6f` to `c113c6ce`
+
+By a check that wrote none of them. It read every hunk that removes a line of a test, a judge or a planted bug, and ran what it changed. It found no bug of the product, and no fault test with a lighter load or a second try.
+
+| Weaker | Was the old one wrong? | What was done |
+|---|---|---|
+| `drop_counts` allowed 8% and 50% | Yes. The sampling is now random, and that is five of its standard deviations. But the allowance also hid any error of the table | The table is held to the drops that were sampled: exactly for a prefix, and within the old 2% among a million addresses |
+| `pieces_wait_two_seconds…` flooded from many senders, and not from one | No longer. It passes again since distant fragments of one sender are joined | It is as it was, and the flood from many senders is a second test |
+| The upgrade's `fewest_converted` of 0 asserted nothing | Yes. Format 17 rewrites no record | It asserts that none is converted. So only `make test-upgrade` converts records on real nodes |
+| `a_heartbeat_with_every_list_full…` left `excused` empty | No. Format 16 still sends it, and nothing showed that such a heartbeat fits | It runs in both formats. Both fit |
+| `a_shards_clock_that_has_lost_hours…`, an older test, passed if every answer was `gap` | | It asks for answers while the clock was right |
+| `sessions_outlast_the_moves…` allows a warning in its second round | Yes. The warning is new, and true | Left. It does not require the warning |
+
+**The new excuses of `together`.** Each was switched off in turn, and the 300 usual stories were run.
+
+| Excuse | Stories that fail without it | Verdict |
+|---|---:|---|
+| A removed forward's port rests from the next customer | 3 | Needed, and the manual says so. It covers only that forward, for one rest. The judge takes either answer, so it would not notice if the port did not rest |
+| An FTP server's call is in its subscriber's quota (`payer`) | 143 | No excuse: the manual counts it so. The call now needs no room, which is stricter |
+| A caller's SYN may wait beside an open flow | 18 | Needed |
+| An FTP command is left alone if the rules may bar the call | 13 | Needed. It is enough that the rules bar one address that could be drawn. An edited command must be let in, which is new |
+| The same while a fixed port waits; a sleeping former connection | 0 | The first came from further seeds. Both are narrow, by reading |
+| A call beside another flow in a small table; a TFTP request whose timeout has changed | 0 | Left. **Nothing here shows that they are needed** |
+
+| As strict | Why |
+|---|---|
+| The bench's rule for expired flows | Stricter. It sends every packet that it sent before, and those of flows that had ended two seconds before an outage. Outages in a row still add up |
+| `an_excluded_address_that_an_earlier_release_let_go_comes_back` | It is exact. The routes that it expects have changed, since those of 0.3.0 are kept |
+| `rule-09-allowance-is-no-outage` | The allowance is now taken off a flow's age, and the plant leaves that out. It names a test of the same early expiry. It was not run, nor were the other plants that were aimed anew |
+| The deleted `such_a_tunnel_that_an_earlier_release_opened…` and `an_upgrade_ends_the_flows_in_a_block…` | Only format 14 made such records. A running 0.3.0 can hold one while its cluster writes 15 or is converting, and its `keel upgrade finish` ends them. Until then 15 is in use, which `Formats::check` refuses, and a migration keeps no flow |
+| The other tests of format 15, and the plant `etcd-note-not-held` | They went with their code. Two that ran only in format 15 now run in the newest |
+| The two tests of notes that a backup missed | They run in format 16, which alone has such messages. Format 17 has a test of its own |
+| `finds_what_an_ordered_set_would…` | It went with the search that it tested. The lists that replace that have a property test |
+| `flows_expire_exactly…`; PCP's result codes; FTP against the rules; pieces out of order; who had an address; the room in `keel init` | The required behaviour changed, and each is as exact. The first expects 300 ms more, within the same 20 ms |
+| The tests of third copies for a node that stands aside, and of spread probes | Each was newer than 0.3.0, and was replaced when its behaviour was |
+| The simulator's judges | They lost the excuses of format 15. A caller's waiting SYNs count towards its share, as in the product |

@@ -105,17 +105,29 @@ mod tests {
         counts
     }
 
+    /// What `count` would give if it had room for every address.
+    fn sampled(numbers: impl Iterator<Item = u32>) -> BTreeMap<SubscriberName, u64> {
+        let (mut counter, mut counts) = (DropCounter::new(), BTreeMap::new());
+        for number in numbers.filter(|_| counter.samples_next()) {
+            *counts.entry(Ipv4Addr::from_bits(number).into()).or_default() += u64::from(SAMPLE);
+        }
+        counts
+    }
+
     #[test]
     fn a_flood_stands_out_among_a_million_other_addresses() {
-        let mut counts = count((1..=1_000_000).map(|number| if number % 20 == 0 { 7 } else { number << 4 }));
-        let flooded = counts.remove(&Ipv4Addr::from_bits(7).into()).unwrap();
-        assert!(is_about(flooded, 50_000), "{flooded}");
+        let drops = (1..=1_000_000).map(|number| if number % 20 == 0 { 7 } else { number << 4 });
+        let (mut counts, target) = (count(drops.clone()), Ipv4Addr::from_bits(7).into());
+        let (flooded, all) = (counts.remove(&target).unwrap(), sampled(drops)[&target]);
+        assert!(is_about(flooded, 50_000) && (all - 1000..=all).contains(&flooded), "{flooded} of {all}");
         assert!(counts.values().all(|&it| it == u64::from(SAMPLE)));
     }
 
     #[test]
     fn a_flood_at_a_whole_prefix_is_counted_for_each_address() {
-        let counts = count((0..1024 * 1300).map(|number| 0xc612_0000 + number % 1024));
+        let drops = (0..1024 * 1300).map(|number| 0xc612_0000 + number % 1024);
+        let counts = count(drops.clone());
+        assert_eq!(counts, sampled(drops));
         assert!(counts.len() == 1024 && counts.values().all(|&it| is_about(it, 1300)), "{counts:?}");
         assert!(counts.values().sum::<u64>().abs_diff(1024 * 1300) < 13_000);
     }

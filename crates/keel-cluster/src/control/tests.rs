@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use keel_state::testing::{first_entry, member};
 use keel_state::{
-    Entry, Epoch, Member, NodeId, PastEpoch, Report, ShardId, Sizing, Standing, TableSize, Time,
+    Entry, Epoch, Formats, Member, NodeId, PastEpoch, Report, ShardId, Sizing, Standing, TableSize, Time,
 };
 
 use super::beats::{SENDERS_IN_HEARTBEAT, STRANDED_IN_HEARTBEAT};
@@ -69,6 +69,11 @@ fn an_owner_that_is_recovering_names_the_silent_nodes_that_its_shard_lists() {
 /// Among 48 nodes that have run for years. A longer one would go in pieces, and be lost with either.
 #[test]
 fn a_heartbeat_with_every_list_full_fits_one_datagram() {
+    let Formats { oldest, newest } = Formats::RUNTIME;
+    [oldest, newest].into_iter().for_each(|newest| fill_heartbeats(Formats { oldest, newest }));
+}
+
+fn fill_heartbeats(formats: Formats) {
     /// An MTU of 1,500, less the headers of IP, UDP and the seal.
     const ROOM: usize = 1500 - 28 - 32;
     let (years, nodes) = (1 << 56, || (0..48).map(NodeId));
@@ -124,8 +129,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         rival: weigh((2048..4096).map(ShardId)),
         has_recovered: true,
         is_stopping: true,
-        // The newest format has none, and the fields that take its place are longer.
-        excused: NodeSet::default(),
+        excused: if formats.newest.runtime == 16 { all() } else { NodeSet::default() },
         starved_by: u32::MAX,
         lost_sessions: u8::MAX,
         fitness: crate::heartbeat::Fitness::Fit { pace: u16::MAX },
@@ -135,7 +139,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
     let hearsay = crate::heartbeat::Testimony { node: run.node, relays: u8::MAX, span };
     let mut heartbeat = Heartbeat {
         testimony: Some(span),
-        formats: keel_state::Formats::RUNTIME,
+        formats,
         stamp: years,
         echo: Some(years),
         timers: Timers::new(Duration::from_millis(180), Duration::from_secs(60)),

@@ -104,6 +104,15 @@ fn pieces_get_nothing_past_that_the_whole_would_not() {
 
 #[test]
 fn pieces_wait_two_seconds_and_a_flood_pushes_out_only_its_own_side() {
+    flood_with_pieces(|_| true);
+}
+
+#[test]
+fn so_does_a_flood_from_many_senders() {
+    flood_with_pieces(|identification| [1, 19_000].contains(&identification));
+}
+
+fn flood_with_pieces(is_servers: fn(u16) -> bool) {
     let mut rig = Rig::new("");
     let external = rig.open(CLIENT).unwrap();
     let [outbound, inbound] =
@@ -116,8 +125,7 @@ fn pieces_wait_two_seconds_and_a_flood_pushes_out_only_its_own_side() {
     rig.outcome(Inside, &piece(&outbound, 1, 0, 1400));
     for identification in 1..20_000u16 {
         let [high, low] = identification.to_be_bytes();
-        let from =
-            if [1, 19_000].contains(&identification) { SERVER.ip().octets() } else { [193, 0, high, low] };
+        let from = if is_servers(identification) { SERVER.ip().octets() } else { [193, 0, high, low] };
         rig.outcome(Outside, &edit_ip(&piece(&inbound, identification, 0, 1400), |ip| ip.source = from));
     }
     let mut completes = |side, packet, identification| {

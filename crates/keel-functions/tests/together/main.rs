@@ -87,28 +87,35 @@ fn chosen_seeds() -> Option<Range<u64>> {
 fn any_settings_change_under_any_flows_as_the_manual_says() {
     let seeds = chosen_seeds().unwrap_or(SEEDS);
     let (mut failed, mut seen, mut largest) = (Vec::new(), BTreeMap::<String, usize>::new(), 0);
+    let mut tally = judge::Tally::new();
     let Formats { oldest, newest } = Formats::RUNTIME;
     let ways = [(oldest, false), (newest, false), (newest, true)];
     for (seed, (format, has_faults)) in seeds.clone().flat_map(|seed| ways.map(|way| (seed, way))) {
         let told = catch_unwind(|| {
             let mut story = Story::new(seed, format, seeds.end - seeds.start == 1);
             story.has_faults = has_faults;
-            let (occasions, bytes) = story.tell();
+            let (occasions, counts, bytes) = story.tell();
             assert!(bytes <= MOST_BYTES, "one packet or command wrote {bytes} bytes");
-            (occasions, bytes)
+            (occasions, counts, bytes)
         });
-        let Ok((occasions, bytes)) = told else {
+        let Ok((occasions, counts, bytes)) = told else {
             eprintln!("To replay: KEEL_SEEDS={seed} cargo test --profile quick --workspace --test together");
             failed.push((seed, format.runtime, has_faults));
             continue;
         };
         occasions.into_iter().for_each(|it| *seen.entry(it).or_default() += 1);
+        for (question, [known, open]) in counts {
+            let sums = tally.entry(question).or_default();
+            *sums = [sums[0] + known, sums[1] + open];
+        }
         largest = largest.max(bytes);
     }
     println!("Stories with each occasion: {seen:#?}\nThe largest write had {largest} bytes.");
+    println!("Answers that the judge knew, and that it left open: {tally:?}");
     assert!(failed.is_empty(), "{} stories failed, by seed, format and faults: {failed:?}", failed.len());
     if seeds == SEEDS {
         let wanted = OCCASIONS.iter().map(|it| it.to_string()).chain(draft::keys());
         assert_eq!(Vec::from_iter(wanted.filter(|it| !seen.contains_key(it))), [""; 0], "no story had these");
+        assert!(tally.values().all(|[known, open]| known > open), "the judge has excused most: {tally:?}");
     }
 }

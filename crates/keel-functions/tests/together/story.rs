@@ -13,7 +13,7 @@ use rand::prelude::*;
 
 use crate::cluster::Cluster;
 use crate::draft::{self, Draft, FORWARDS, LAYOUT, ONE_TO_ONE, PCP, SMALL_TABLE};
-use crate::judge::{Fate, Flow, Judge, Port, State};
+use crate::judge::{Fate, Flow, Judge, Port, State, Tally};
 use crate::packet::{Packet, Segment, Step, embedded, has_ports, is_tunnel};
 use crate::rig::settings;
 use crate::terms::{Ends, Terms};
@@ -135,7 +135,7 @@ impl Story {
     }
 
     /// Returns what happened in it, and the most bytes that one packet or command wrote.
-    pub fn tell(mut self) -> (BTreeSet<String>, usize) {
+    pub fn tell(mut self) -> (BTreeSet<String>, Tally, usize) {
         for _ in 0..ACTIONS {
             match self.random.random_range(0..100) {
                 // Fills and resizes have taken so long that the next flows would soon be due.
@@ -158,7 +158,7 @@ impl Story {
             self.compare();
         }
         self.fall_silent();
-        (self.judge.occasions, self.cluster.rig.pair.largest_write())
+        (self.judge.occasions, self.judge.tally, self.cluster.rig.pair.largest_write())
     }
 
     fn say(&self, what: std::fmt::Arguments<'_>) {
@@ -737,7 +737,8 @@ impl Story {
         assert!(self.apply(draft), "forwards cannot be removed");
         // An address's counters of identifications belong to no flow, and last for a timeout of their own.
         // What FTP's gateway knows of a connection outlasts that by up to a minute.
-        let last = self.cluster.now() + draft::LONGEST_TIMEOUT_S + 60.0;
+        let ftp_s = if self.judge.occasions.contains("FTP opens a port") { 60.0 } else { 0.0 };
+        let last = self.cluster.now() + draft::LONGEST_TIMEOUT_S + ftp_s;
         while !self.judge.is_empty() || self.cluster.now() < last && !self.cluster.records().is_empty() {
             self.wait();
             self.compare();

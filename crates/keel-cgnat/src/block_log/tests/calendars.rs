@@ -194,7 +194,7 @@ fn a_shards_clock_that_has_lost_hours_does_not_hide_a_block_that_is_held() {
     shard.run(5, &[1]);
     shard.lost_ms = 2 * HOUR;
     shard.run(50, &[1]);
-    shard.gaps();
+    assert_eq!(shard.gaps()[130..295], [0; 165], "while its clock was right");
 }
 
 #[test]

@@ -88,7 +88,11 @@ struct Invitation {
     holds: Answer,
 }
 
+/// By question: how often the judge knew the one right answer, and how often it would have taken either.
+pub type Tally = BTreeMap<&'static str, [usize; 2]>;
+
 pub struct Judge {
+    pub tally: Tally,
     pub terms: Terms,
     /// Whether the cluster is in the newest format.
     is_upgraded: bool,
@@ -119,6 +123,7 @@ impl Judge {
         let (flows, may_go_on, former_forwards, paired, openers, log, occasions) = Default::default();
         let addresses = BTreeSet::from_iter(terms.offered());
         Self {
+            tally: Tally::new(),
             terms,
             is_upgraded,
             now: 0.0,
@@ -360,8 +365,14 @@ impl Judge {
         }
     }
 
+    fn count(&mut self, question: &'static str, is_open: bool) {
+        self.tally.entry(question).or_default()[usize::from(is_open)] += 1;
+    }
+
     /// Returns the packet that left, if it has opened a flow.
     fn verdict(&mut self, side: Side, ends: &Ends, may_open: Answer, fate: Fate) -> Option<Packet> {
+        let is_open = may_open == Answer::Maybe || may_open == Answer::Yes && fate.is_err();
+        self.count(if side == Inside { "may a subscriber open it" } else { "may a caller open it" }, is_open);
         match fate {
             Ok(_) => {
                 assert!(may_open != Answer::No, "a forbidden flow has opened from {side:?}: {ends:?}");

@@ -78,6 +78,7 @@ impl Judge {
             assert!(is_listed || !is_sure || left_s < 0.0, "a flow does not sleep for a timeout: {flow:?}");
             let is_late = left_s < -LATE_S && (sleep.is_listed || is_sure) && fault.has_same_timeouts;
             assert!(!is_listed || !is_late, "a flow sleeps for too long: {flow:?}");
+            self.count("does it still sleep", !is_sure);
             let free = self.now + 10.0 + self.terms.settings.nat.port_rest_s + 2.0 * LATE_S;
             let flow = &mut self.flows[at];
             flow.sleep = is_listed.then_some(Sleep { is_sure, is_listed });

@@ -1,5 +1,6 @@
 //! From the last release to this one, and from this one to the next, which `make test-upgrade` builds from `variants/next-format.edit`.
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
@@ -41,9 +42,9 @@ impl Upgrade {
         Ok(programs)
     }
 
-    /// Of so many `flows`. Format 17 rewrites none.
-    fn fewest_converted(self, flows: u64) -> u64 {
-        if self == Self::ToNext { flows } else { 0 }
+    /// How many records are converted if there are at least so many `flows`. Format 17 rewrites none.
+    fn converted(self, flows: u64) -> RangeInclusive<usize> {
+        if self == Self::ToNext { flows as usize..=usize::MAX } else { 0..=0 }
     }
 
     fn formats(self) -> [String; 2] {
@@ -197,8 +198,8 @@ fn a_cluster_is_upgraded_under_load_through_a_kill_and_a_rollback(upgrade: Upgra
         restart_with(&lab, 3, &new)
     })?;
     step("finishing", &|| {
-        let flows = upgrade.fewest_converted(cluster.status()?.flows);
-        ensure!(finish(&lab, &new)? as u64 >= flows, "some of {flows} flows were not converted");
+        let due = upgrade.converted(cluster.status()?.flows);
+        ensure!(due.contains(&finish(&lab, &new)?), "the records that were converted are not {due:?}");
         print!("{}", expect_stage(&lab, "finished", &next)?);
         ["status", "flows"]
             .iter()
@@ -263,7 +264,8 @@ fn an_upgrade_is_finished_although_the_command_dies_and_nodes_are_paused_or_kill
     cluster.wait_until_protected_without(3)?;
 
     cluster.kill(2)?;
-    ensure!(finish(&lab, &new)? as u64 >= upgrade.fewest_converted(1), "no record was left to convert");
+    let due = upgrade.converted(1);
+    ensure!(due.contains(&finish(&lab, &new)?), "the records that were left to convert are not {due:?}");
     cluster.resume(3)?;
     cluster.restart(2)?;
     lab.wait_until_settled()?;
