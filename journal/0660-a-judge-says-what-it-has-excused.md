@@ -35,6 +35,7 @@ So `outlast` had been saying "held" of expiry on 15 probes in 4,667. It is for t
 - **To count a probe as excused only if it got in.** That was the first draft. It gave `outlast` 4,560 judged and 107 excused, but most of those were dropped by the outage itself, and could not have failed.
 - **To fail an unjudged lab test, or to run it again.** CI's host takes up to a third of the CPU. To fail would refuse sound commits, and to run again is to run until it passes. So `scripts/run-apart` lists it, leaves it out of those that passed, and exits with 0. The simulator holds takeovers to 300 ms by its own clock.
 - **To take off only the longest stall, or only those of one CPU.** A takeover passes through several threads in turn, and it is not known where each ran.
+- **To have a calm lab ignore fewer warnings.** It ignores those with "over 300", but for `cluster.shards`. Ignoring only etcd's failed a test. All that are left are about timers which a calm lab makes long on purpose.
 - **Controls from inside in the bench's sweep.** The last listing relies on nothing being sent from inside after a flow has answered. Without them, drops of outbound probes alone can convict a live flow. They cannot hide a lost one.
 
 ## What is still excused

@@ -396,7 +396,7 @@ The same reading found these in the product, the bench and the manual. None was 
 Promises 2 and 3 are weaker than they were by the two exceptions above: ports of closed connections, and room for callers without a flood. No other promise, limit or step of an upgrade was found to be lost from the manual.
 Nothing was found that lets a packet out before its state is on two nodes, or that changes what format 15 sends or stores. The reading did not cover the drivers for DPDK and AF_XDP in depth, the API's TLS, or the MIB.
 
-## The changes from `a0e5af6f` to `c113c6ce`
+## The changes from `a0e5af6f` to `4d804a9e`
 
 By a check that wrote none of them. It read every hunk that removes a line of a test, a judge or a planted bug, and ran what it changed. It found no bug of the product, and no fault test with a lighter load or a second try.
 
@@ -407,6 +407,7 @@ By a check that wrote none of them. It read every hunk that removes a line of a 
 | The upgrade's `fewest_converted` of 0 asserted nothing | Yes. Format 17 rewrites no record | It asserts that none is converted. So only `make test-upgrade` converts records on real nodes |
 | `a_heartbeat_with_every_list_full…` left `excused` empty | No. Format 16 still sends it, and nothing showed that such a heartbeat fits | It runs in both formats. Both fit |
 | `a_shards_clock_that_has_lost_hours…`, an older test, passed if every answer was `gap` | | It asks for answers while the clock was right |
+| The test of a late Stop across a restart moves the shard after its wait, and not before | Not known | Left. The other order is no longer tried |
 | `sessions_outlast_the_moves…` allows a warning in its second round | Yes. The warning is new, and true | Left. It does not require the warning |
 
 **The new excuses of `together`.** Each was switched off in turn, and the 300 usual stories were run.
@@ -431,4 +432,5 @@ By a check that wrote none of them. It read every hunk that removes a line of a 
 | `finds_what_an_ordered_set_would…` | It went with the search that it tested. The lists that replace that have a property test |
 | `flows_expire_exactly…`; PCP's result codes; FTP against the rules; pieces out of order; who had an address; the room in `keel init` | The required behaviour changed, and each is as exact. The first expects 300 ms more, within the same 20 ms |
 | The tests of third copies for a node that stands aside, and of spread probes | Each was newer than 0.3.0, and was replaced when its behaviour was |
+| `forget_succeeds_after_another_node…`; a wide delegated prefix; `together` on TFTP's older requests, and on an invitation that outlasts a forward | The required behaviour changed. `forget` must still fail twice, and the judge now requires those calls to get in |
 | The simulator's judges | They lost the excuses of format 15. A caller's waiting SYNs count towards its share, as in the product |

@@ -234,7 +234,9 @@ impl TestLab {
         wait::until("the warnings to end", || {
             let mut warnings = self.cluster().status()?.warnings;
             // Keel rightly warns of a calm lab's timers.
-            warnings.retain(|warning| !(is_calm && warning.contains("has an election timeout of")));
+            warnings.retain(|warning| {
+                !(is_calm && warning.contains("over 300") && !warning.contains("`cluster.shards`"))
+            });
             ensure!(warnings.iter().all(&is_expected), "there are {warnings:?}");
             Ok(())
         })
