@@ -254,14 +254,11 @@ impl<L: Layout> Middlebox<L> {
 
     /// Ends the sleepers that hold what is needed, and returns whether any did. The flow in `spared` stays.
     fn give_way(&mut self, state: &mut State<'_, L>, need: Need, spared: Option<Slot>) -> bool {
-        if !matches!(need, Need::SparePort(_)) {
-            self.fill_resting_limit(state, spared);
-        }
         let now = state.worker_time();
         let for_holders = if self.effort.has_any(now) { MOST } else { 0 };
         let mut chosen = match need {
             Need::Port(key) | Need::SparePort(key) => self.search_own(state, need, key, spared),
-            Need::Record => self.search(state, need, (0, 0..=!0), self.effort.reach(now, MOST), spared),
+            Need::Record => self.search_for_record(state, spared),
             Need::Entry => self.search(state, need, (1, 0..=!0), for_holders, spared),
             Need::BlocksOn(address, 1) => {
                 self.search(state, need, (2, keys_on(address)), for_holders, spared)
@@ -285,17 +282,21 @@ impl<L: Layout> Middlebox<L> {
         (1..state.sleeper_count()).contains(&room).then_some(room)
     }
 
-    /// Ends a few sleepers so that their ports rest, until as many do as may. The others then need no rest, as if all had ended on time.
-    fn fill_resting_limit(&mut self, state: &mut State<'_, L>, spared: Option<Slot>) {
-        if let Some(room) = self.short_of_resting_limit(state) {
-            let sleepers = self.read_sleepers(state, 0..=!0, COMPARED).into_iter();
-            let may_end = |&(slot, it): &Sleeper<'_, L>| {
-                spared != Some(slot) && it.is_flow() && state.vitality(self, it) < Vitality::Live
-            };
-            let slots =
-                Vec::from_iter(sleepers.filter(may_end).map(|(slot, _)| slot).take(room.min(FREE_TRIES)));
-            self.end_sleepers(state, &slots);
-        }
+    /// If every sleeper has a rest before it, a few begin theirs, until as many ports rest as may. The others then need none, as if all
+    /// had ended on time.
+    fn search_for_record(&mut self, state: &mut State<'_, L>, spared: Option<Slot>) -> Vec<Choice> {
+        let reach = self.effort.reach(state.worker_time(), MOST);
+        let found = self.search(state, Need::Record, (0, 0..=!0), reach, spared);
+        let Some(room) = self.short_of_resting_limit(state).filter(|_| found.is_empty()) else {
+            return found;
+        };
+        let sleepers = self.read_sleepers(state, 0..=!0, COMPARED).into_iter();
+        let may_end = |&(slot, it): &Sleeper<'_, L>| {
+            spared != Some(slot) && it.is_flow() && state.vitality(self, it) < Vitality::Live
+        };
+        let slots = Vec::from_iter(sleepers.filter(may_end).map(|(slot, _)| slot).take(room.min(FREE_TRIES)));
+        self.end_sleepers(state, &slots);
+        self.search(state, Need::Record, (0, 0..=!0), reach.min(COMPARED), spared)
     }
 
     /// For a port among the sleepers with one `key`. If it finds none, the next search reads others.
@@ -348,7 +349,9 @@ impl<L: Layout> Middlebox<L> {
                 seen += sleepers.len().max(1);
                 let has_spared = sleepers.iter().any(|&(slot, _)| Some(slot) == spared);
                 let chosen = self.choose(state, need, sleepers, spared);
-                if chosen.is_empty() && !has_spared && self.short_of_resting_limit(state).is_none() {
+                let may_help_soon =
+                    matches!(need, Need::Record) && self.short_of_resting_limit(state).is_some();
+                if chosen.is_empty() && !has_spared && !may_help_soon {
                     state.decline(number, keys);
                 }
                 found.extend(chosen);

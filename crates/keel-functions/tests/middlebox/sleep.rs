@@ -540,3 +540,28 @@ fn no_more_sleepers_keep_their_room_for_a_rest_than_the_limit_on_resting_ports()
         assert!(resting == 10 && new >= old - 10, "{kind:?}: {new} of {old}, and {resting} rest");
     }
 }
+
+/// Subscriber 1 has filled its only block, and so many others have a flow each. All have slept for five seconds.
+fn asleep_at_a_block_limit(neighbours: u8) -> Scene {
+    let mut it = Scene::new(Kind::Nat44, "nat.block_limit = 1\nnat.resting_limit = 10");
+    (2..2 + neighbours).for_each(|n| _ = it.send(n, 1).unwrap());
+    (1..100).for_each(|port| _ = it.send(1, port));
+    it.rig.pair.set_cuts(&[Cut::Suspected]);
+    [301.0, 5.0].into_iter().for_each(|seconds| it.rig.wait(seconds));
+    it
+}
+
+#[test]
+fn no_neighbours_sleeper_is_put_to_rest_for_a_subscriber_at_its_block_limit() {
+    let mut it = asleep_at_a_block_limit(50);
+    let before = it.rig.sleepers();
+    let opened = (100..200).filter(|&port| it.send(1, port).is_ok()).count();
+    assert_eq!(it.rig.sleepers(), before - opened);
+}
+
+#[test]
+#[should_panic = "it gets no port"]
+fn open_bug_sleepers_keep_no_more_ports_for_a_rest_than_the_limit_on_resting_ones() {
+    let mut it = asleep_at_a_block_limit(0);
+    assert!((100..200).any(|port| it.send(1, port).is_ok()), "it gets no port");
+}
