@@ -20,10 +20,12 @@ How much is excused on sound programs:
 
 | Judge | Judged | Excused |
 |---|---:|---:|
+| `audit/run takeover`, expiry | 1,218 | 260 |
 | `audit/run outlast`, expiry | **15** | **4,652** |
 | `audit/run-kinds long`, five episodes, expiry | 3,799 | 2,812 |
 | `audit/run-full limit`, expiry | 4,168 | 1,633 |
 | `audit/run-full table-cone`, expiry | **3,194** | **6,475** |
+| `audit/run-full limit-cone`, expiry, with the long calms | 6,136 | 2,747 |
 | `together`: may a subscriber open it | 34,091 | 7,727 |
 | `together`: may a caller open it | 26,657 | 1,675 |
 | `together`: does it still sleep | 2,597 | 1,432 |
@@ -48,4 +50,5 @@ So `outlast` had been saying "held" of expiry on 15 probes in 4,667. It is for t
 ## The check of full tables
 
 An independent test of full tables had a client and a judge of its own. They are now `audit/run-full`. They use the audit's lab, faults, realms and packets, so the second copy of those, `open-bugs/cases/labs/realms.py`, is gone.
-Each of its 26 checks has a planted breach that needs no lab. Three of its twelve scenarios were run once in this form, with no breach: `limit`, `table-cone` and `filling-shared`.
+Each of its 26 checks has a planted breach that needs no lab. Four of its twelve scenarios were run once, with no breach: `limit`, `table-cone`, `filling-shared` and, with the long calms, `limit-cone`.
+With both holders of a shard killed, as `--episodes both_holders_die` does, six checks broke.

@@ -407,7 +407,7 @@ By a check that wrote none of them. It read every hunk that removes a line of a 
 | The upgrade's `fewest_converted` of 0 asserted nothing | Yes. Format 17 rewrites no record | It asserts that none is converted. So only `make test-upgrade` converts records on real nodes |
 | `a_heartbeat_with_every_list_full…` left `excused` empty | No. Format 16 still sends it, and nothing showed that such a heartbeat fits | It runs in both formats. Both fit |
 | `a_shards_clock_that_has_lost_hours…`, an older test, passed if every answer was `gap` | | It asks for answers while the clock was right |
-| The test of a late Stop across a restart moves the shard after its wait, and not before | Not known | Left. The other order is no longer tried |
+| `the_next_start_ends_what_a_stop…` moves the shard after its wait, and not before | By reading, yes. A new owner can now place that flow, so the old order leaves nothing in doubt | Left |
 | `sessions_outlast_the_moves…` allows a warning in its second round | Yes. The warning is new, and true | Left. It does not require the warning |
 
 **The new excuses of `together`.** Each was switched off in turn, and the 300 usual stories were run.
