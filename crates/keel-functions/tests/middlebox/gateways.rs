@@ -436,6 +436,17 @@ fn until_an_upgrade_is_finished_an_invitation_is_one_that_the_last_release_honou
 }
 
 #[test]
+#[should_panic = "a second call gets in"]
+fn open_bug_a_command_admits_one_call_before_an_upgrade_is_finished() {
+    let mut rig = Rig::new(ON);
+    rig.pair.use_format(keel_state::Formats::RUNTIME.oldest);
+    let mut control = Control::open(rig, |tcp, data| with_data(&tcp.between(CLIENT, FTP), data));
+    let external = named(&control.say(1, PORT).unwrap().1);
+    control.call(DATA, external).unwrap();
+    assert!(control.call(with_port(FTP, 5555), external).is_err(), "a second call gets in");
+}
+
+#[test]
 fn a_call_leaves_a_live_transfer_on_its_data_port_alone_unless_the_client_answers() {
     let (mut client, inside) = (Client::new(""), with_port(CLIENT, 6000));
     let old = client.name(6000);

@@ -142,3 +142,17 @@ fn an_error_about_a_parked_datagram_that_is_too_big_for_ipv6_quotes_its_start() 
         );
     }
 }
+
+#[test]
+#[should_panic = "it quotes only the headers"]
+fn open_bug_so_does_an_error_about_a_parked_first_packet_that_is_refused() {
+    let mut rig = Rig::new("subscribers.flow_limit = 1\npath.icmp_source = '203.0.113.10'");
+    rig.pair.parks = true;
+    let payload = Vec::from_iter((0..1400).map(|at| at as u8));
+    let from =
+        |port| ways::udp(crate::wire::subscriber(1, port).into(), crate::wire::SERVER.into(), &payload);
+    rig.send(Inside, &from(1)).unwrap();
+    let (left, _) = rig.outcome(Inside, &from(2));
+    let [(Inside, error)] = &left[..] else { panic!("{left:?}") };
+    assert!(error[56..].starts_with(&payload[..47]), "it quotes only the headers");
+}
