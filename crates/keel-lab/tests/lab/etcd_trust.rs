@@ -150,3 +150,22 @@ fn no_answer_in_the_clear_keeps_a_dead_member_from_being_replaced() -> Result<()
         expect_members(&lab, &[0, 1, 3])
     })
 }
+
+/// The members' own connections outlast that.
+#[test]
+fn no_member_is_removed_while_no_guard_can_prove_who_it_is() -> Result<()> {
+    let lab = TestLab::of(&Spec { etcd_tls: true, calm: true, ..spec(3, &[SOON])? })?;
+    let (cluster, file) = (lab.cluster(), lab.cluster().site().path("client.key"));
+    expect_members(&lab, &[0, 1, 2])?;
+    let logs = || String::from_iter((0..3).filter_map(|node| Some(cluster.etcd_daemon(node)?.log())));
+    let key = fs::read(&file)?;
+    fs::write(&file, "")?;
+    wait::sleep(Duration::from_secs(6))?;
+    fs::write(&file, key)?;
+    ensure!(!logs().contains(" is removed"), "a member was removed");
+    ensure!(
+        logs().contains("check the files of `cluster.etcd_tls`"),
+        "no guard has said why it hears nobody"
+    );
+    expect_members(&lab, &[0, 1, 2])
+}

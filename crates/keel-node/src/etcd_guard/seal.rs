@@ -52,7 +52,11 @@ impl Seal {
             }
             Err(error) => {
                 static NAMED: Mutex<BTreeSet<SocketAddrV4>> = Mutex::new(BTreeSet::new());
-                if error.kind() == ErrorKind::InvalidData
+                if error.kind() == ErrorKind::Other && NAMED.lock().is_ok_and(|mut it| it.insert(address)) {
+                    warn!(
+                        "cannot ask the guard at {address} ({error}); check the files of `cluster.etcd_tls`"
+                    );
+                } else if error.kind() == ErrorKind::InvalidData
                     && NAMED.lock().is_ok_and(|mut it| it.insert(address))
                 {
                     warn!(

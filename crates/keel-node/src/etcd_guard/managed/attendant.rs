@@ -225,8 +225,12 @@ impl Attendant {
         let (asked_at, me) = (Instant::now(), self.host.node.address);
         let others = || roster.seats.iter().filter(|seat| seat.server != me);
         let reports = report::ask(&self.host, others().map(|seat| seat.server)).await;
-        let (mut states, before) =
+        let (mut states, mut before) =
             (BTreeMap::from([(me, State::Current)]), std::mem::take(&mut memory.out_since));
+        // A majority runs, since there is a leader. If fewer answer, the fault is in the asking, as with a bad certificate.
+        if !roster.has_majority(|seat| seat.server == me || reports.given.contains_key(&seat.server)) {
+            before.clear();
+        }
         for seat in others() {
             let report = reports.given.get(&seat.server);
             let is_level =
