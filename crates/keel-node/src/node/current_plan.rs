@@ -19,6 +19,9 @@ pub(super) struct CurrentPlan(Arc<Mutex<Current>>);
 
 struct Current {
     plan: Arc<dyn Plan>,
+    /// The stored policy that it was last found to have. Every member of etcd tells of each version, and no failover is written while one
+    /// is compiled.
+    text: Vec<u8>,
     since: Instant,
     /// Whether etcd has gone back to before it.
     is_lost: bool,
@@ -30,6 +33,7 @@ impl CurrentPlan {
     pub fn new(plan: Arc<dyn Plan>) -> Self {
         Self(Arc::new(Mutex::new(Current {
             plan,
+            text: Vec::new(),
             since: Instant::now(),
             is_lost: false,
             before_trial: None,
@@ -66,7 +70,13 @@ impl CurrentPlan {
         workers: &[Sender<Command>],
     ) -> Result<()> {
         let mut current = self.lock();
+        if !stored.is_empty() && current.text == stored {
+            return Ok(());
+        }
         let plan = policy::successor(&*current.plan, stored)?;
+        if plan.policy().version == current.plan.policy().version {
+            current.text = stored.to_vec();
+        }
         if plan.policy().version > current.plan.policy().version {
             let plan = config.check_stored_pool(plan, nodes)?;
             plan.check_needs()?;
@@ -81,7 +91,8 @@ impl CurrentPlan {
                     true => Some((replaced.version, policy::text(replaced))),
                     false => current.before_trial.clone().filter(|(version, _)| *version == trial.back_to),
                 });
-            *current = Current { plan, since: Instant::now(), is_lost: false, before_trial };
+            *current =
+                Current { plan, text: stored.to_vec(), since: Instant::now(), is_lost: false, before_trial };
         }
         Ok(())
     }
@@ -105,5 +116,23 @@ impl CurrentPlan {
 
     fn lock(&self) -> MutexGuard<'_, Current> {
         self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simple::tests::{FUNCTIONS_MADE, config};
+
+    #[test]
+    fn a_version_is_compiled_once_however_many_members_tell_of_it() {
+        let config = config("[function]\nmost = 1");
+        let current = CurrentPlan::new(config.plan.clone());
+        let learn = |most: u32| {
+            let stored = format!(r#"{{"version":2,"cluster":{{"copies":2}},"function":{{"most":{most}}}}}"#);
+            let before = FUNCTIONS_MADE.get();
+            (current.learn(stored.as_bytes(), &config, &[], &[]).is_ok(), FUNCTIONS_MADE.get() > before)
+        };
+        assert_eq!([2, 2, 3, 2].map(learn), [(true, true), (true, false), (false, true), (true, false)]);
     }
 }

@@ -8,7 +8,7 @@ mod function;
 mod guarded;
 mod plan;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub use serde_json::{Value, json};
 #[doc(hidden)]

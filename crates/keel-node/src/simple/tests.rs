@@ -25,6 +25,10 @@ pub struct Settings {
     unit: u32,
 }
 
+thread_local! {
+    pub static FUNCTIONS_MADE: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 impl Function for Counting {
     const NAME: &str = "counting";
     const COLUMNS: &[Column<Count>] =
@@ -33,6 +37,7 @@ impl Function for Counting {
     type Settings = Settings;
 
     fn new(settings: &Settings, _: NonZeroU16) -> Result<Self, String> {
+        FUNCTIONS_MADE.set(FUNCTIONS_MADE.get() + 1);
         if settings.most == 0 { Err("`function.most` is 0".to_owned()) } else { Ok(Self) }
     }
 
@@ -103,8 +108,16 @@ fn plan(sections: &str) -> anyhow::Result<Arc<dyn Plan>> {
 }
 
 fn plan_of<F: Function>(sections: &str) -> anyhow::Result<Arc<dyn Plan>> {
+    Ok(config_of::<F>(sections)?.plan)
+}
+
+pub fn config(sections: &str) -> Config {
+    config_of::<Counting>(sections).unwrap()
+}
+
+fn config_of<F: Function>(sections: &str) -> anyhow::Result<Config> {
     let (common, _) = include_str!("../../../../examples/keel.toml").split_once("\n[subscribers]").unwrap();
-    Ok(Config::parse::<File<F>>(&format!("{common}\n{sections}"), |_| Ok("0".repeat(64).parse()?))?.plan)
+    Config::parse::<File<F>>(&format!("{common}\n{sections}"), |_| Ok("0".repeat(64).parse()?))
 }
 
 fn pair(prepare: impl Fn(&mut Guarded<Counting>) + 'static) -> Pair<Guarded<Counting>> {
