@@ -27,7 +27,7 @@ Only the last was built.
 ## What is left
 - A real one-way flow that opens within 100 ms of a flood, or during it, and sends nothing after it, is taken for the flood's.
 - After a failover, so are 32 that opened within 100 ms and have been silent since the takeover, if a caller is refused. A flood that took fewer places than that is then not cleared.
-- A scan of under ten callers a second is not a flood.
+- A scan of under ten callers a second was not a flood. [0614](0614-a-flood-is-a-spell-of-refusals.md) changed that, and what an owner keeps.
 
 ## Cost
 A refused packet costs a hash more. An owner keeps 16 bytes for each second with a new refusal, up to 256 for each full quota, for an hour.

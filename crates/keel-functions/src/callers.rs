@@ -33,6 +33,8 @@ pub struct Refusals {
     pub first: ShardTime,
     /// When the last did.
     pub last: ShardTime,
+    /// The longest time between two.
+    pub pause_ms: i32,
     /// A bit for each sender, by its hash.
     callers: u64,
 }
@@ -40,7 +42,7 @@ pub struct Refusals {
 impl Refusals {
     /// None yet, for a first that comes `now`.
     pub fn at(now: ShardTime) -> Self {
-        Self { packets: 0, first: now, last: now, callers: 0 }
+        Self { packets: 0, first: now, last: now, pause_ms: 0, callers: 0 }
     }
 
     /// Counts one more.
@@ -50,8 +52,18 @@ impl Refusals {
             IpAddr::V6(it) => (it.to_bits() >> 64) as u64 ^ it.to_bits() as u64,
         };
         let hash = (address.rotate_left(16) ^ u64::from(caller.port())).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        (self.packets, self.last) = (self.packets + 1, now);
-        self.callers |= 1 << (hash >> (u64::BITS - u64::BITS.ilog2()));
+        self.append(&Self {
+            packets: 1,
+            callers: 1 << (hash >> (u64::BITS - u64::BITS.ilog2())),
+            ..Self::at(now)
+        });
+    }
+
+    /// Counts some `later` ones too.
+    pub fn append(&mut self, later: &Self) {
+        self.pause_ms = self.pause_ms.max(later.pause_ms).max(later.first.millis_since(self.last));
+        (self.packets, self.last) = (self.packets + later.packets, later.last);
+        self.callers |= later.callers;
     }
 
     /// How many different ends they came from at the least. It counts no further than 64.
@@ -77,7 +89,7 @@ pub struct Stray {
 }
 
 impl Plan {
-    /// What a record is as a stray, if it is one that has been silent for this long. None is that its far end has kept for half a timeout.
+    /// What a record is as a stray, if it is one that has been silent for this long.
     pub fn as_stray<L: Layout>(&self, now: ShardTime, flow: &Flow<L>, silence: Duration) -> Option<Stray> {
         if !flow.is_flow() || flow.is_resting() || flow.is_asleep() || flow.opener() != Side::Outside {
             return None;
@@ -91,8 +103,13 @@ impl Plan {
             true => ShardTime(now.0.wrapping_sub(silent_ms)),
             false => flow.silence().since,
         };
-        let opened = if is_tcp { heard } else { flow.silence().since };
-        (!is_exchange && !flow.is_kept_by_outside() && u128::from(silent_ms) >= silence.as_millis())
-            .then(|| Stray { subscriber: flow.subscriber(), opened, heard, packets, is_tcp })
+        let opened = if is_tcp { heard } else { flow.silence().began()? };
+        (!is_exchange && u128::from(silent_ms) >= silence.as_millis()).then(|| Stray {
+            subscriber: flow.subscriber(),
+            opened,
+            heard,
+            packets,
+            is_tcp,
+        })
     }
 }

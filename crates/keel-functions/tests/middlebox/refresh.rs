@@ -1,8 +1,10 @@
 //! A sweep from outside keeps no query, a scan keeps few flows, and a stream that only the far end sends on goes on.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
 
 use keel_functions::DropReason::{self, InboundShare};
+use keel_state::ShardId;
 
 use crate::rig::{Connection, PASS, Rig};
 use crate::wire::{SERVER, Tcp, edit_ip, ping, pong, subscriber, udp, with_port};
@@ -506,4 +508,20 @@ fn a_packet_that_wakes_a_quiet_flow_costs_no_counting_while_nothing_is_short() {
     };
     assert_eq!(counted_after(14.0), 0, "before half a timeout");
     assert_eq!(counted_after(16.0), 0, "counted as kept by the outside");
+}
+
+#[test]
+fn a_flow_that_a_flood_has_kept_through_its_reviews_is_a_stray_that_knows_when_it_opened() {
+    let mut rig = Rig::new(NO_NAT);
+    rig.wait(1.0);
+    for _ in 0..40 {
+        assert!(rig.inbound(&udp(STRANGER, subscriber(0, 9))).is_ok());
+        rig.wait(10.0);
+    }
+    rig.take_over();
+    let (owner, flow) = (rig.pair.owner(), rig.records()[0]);
+    let now = owner.owned_time(rig.pair.now(), ShardId(0)).unwrap();
+    let stray = owner.function().plan().as_stray(now, &flow, Duration::from_secs(3)).unwrap();
+    assert!(flow.is_kept_by_outside());
+    assert_eq!([stray.opened, stray.heard].map(|it| (now.millis_since(it) + 500) / 1000), [400, 10]);
 }

@@ -1,7 +1,7 @@
 //! Which of a shard's [strays](Stray) a flood has left. Any other may be a live flow that needs no answer, such as that of a sender of syslog.
 //!
-//! A flood is an unbroken run of many different callers that goes on until some are refused. Its flows opened in that run, and have had no packet
-//! since its end. Of the time before it had the shard, an owner knows no refusals, and takes a burst of strays for a flood.
+//! A flood is an unbroken run of many different callers that goes on until some are refused, and for as long as they are. Its flows opened in that
+//! run, and have had no packet since its end. Of the time before it had the shard, an owner knows no refusals, and takes a burst of strays for a flood.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -12,36 +12,102 @@ use keel_state::ShardTime;
 
 /// A flow has this long after a packet to become an exchange.
 pub(super) const SILENCE: Duration = Duration::from_secs(3);
-/// So many different callers are a flood, if they are refused within a second,
+const SILENCE_MS: i32 = SILENCE.as_millis() as i32;
+/// So many different callers are a flood, if they are refused in one [`Spell`],
 const FLOOD: usize = 10;
 /// or have no longer gap than this between them.
 const GAP_MS: i32 = 100;
-/// So many strays that opened within one such gap are a burst.
+/// A slower flood may have gaps of so many times its mean.
+const MEAN_GAPS: i32 = 4;
+/// So many strays that opened within [`GAP_MS`] are a burst.
 const BURST: usize = 32;
 /// A server repeats its answer to a forged SYN for so long.
 const ANSWERS_MS: i32 = 64_000;
-/// The seconds of refusals that are remembered for each room, and for how long.
-const MOST_SECONDS: usize = 256;
+/// The spells that are told apart for each room, and how long each is remembered after its end.
+const MOST_SPELLS: usize = 256;
 const REMEMBERED_MS: i32 = 3_600_000;
 /// No time that is kept is older, so that none goes round.
 const OLDEST_MS: i32 = 86_400_000;
 /// A room that had nothing to end is not searched for so long, unless a flood may have come.
 const PAUSE_MS: i32 = 3000;
 
-/// The refusals of about a second, from the first to the last.
+/// Refusals with no more than a [`SILENCE`] between them.
 #[derive(Clone, Copy)]
-struct Second {
-    first: ShardTime,
-    last: ShardTime,
-    callers: usize,
+struct Spell {
+    refusals: Refusals,
+    /// The longest gap that its callers may have, once the refused ones alone have been a flood.
+    gap_ms: Option<i32>,
+}
+
+impl Spell {
+    fn of(refusals: Refusals) -> Self {
+        let (callers, lasted_ms) = (refusals.callers() as i32, refusals.last.millis_since(refusals.first));
+        let mean_ms = (callers >= FLOOD as i32).then(|| lasted_ms / callers).filter(|&it| it <= SILENCE_MS);
+        Self { refusals, gap_ms: mean_ms.map(|it| (MEAN_GAPS * it).clamp(GAP_MS, SILENCE_MS)) }
+    }
+
+    /// Whether the refusals of the `next` second belong to it. The few clients that follow a flood are no part of that, nor those who were
+    /// refused long before it.
+    fn goes_on_with(&self, next: &Refusals) -> bool {
+        next.first.millis_since(self.refusals.last) <= SILENCE_MS
+            && match self.gap_ms {
+                Some(gap_ms) => next.callers() as i32 * gap_ms >= 1000,
+                None => {
+                    (next.callers() as usize) < FLOOD
+                        || next.first.millis_since(self.refusals.first) <= SILENCE_MS
+                }
+            }
+    }
+
+    fn append(&mut self, later: &Refusals) {
+        self.refusals.append(later);
+        self.gap_ms = self.gap_ms.or(Self::of(self.refusals).gap_ms);
+    }
 }
 
 #[derive(Clone)]
 struct History {
-    /// Those that were a flood, or came after a second with none.
-    seconds: VecDeque<Second>,
-    refused_at: ShardTime,
+    spells: VecDeque<Spell>,
+    /// When a flood was last refused, or anybody after a second with no refusal.
+    news_at: ShardTime,
     searched_in_vain_at: Option<ShardTime>,
+}
+
+impl History {
+    /// Joins the last two if they have turned out to be one flood, and the closest two if there are too many. None is forgotten, since the
+    /// oldest may be the one whose flows have the room.
+    fn join_spells(&mut self) {
+        let (spells, places) = (&self.spells, 1..self.spells.len());
+        let apart = |&at: &usize| spells[at].refusals.first.millis_since(spells[at - 1].refusals.last);
+        let is_one =
+            |at: &usize| apart(at) <= SILENCE_MS && spells.range(at - 1..).all(|it| it.gap_ms.is_some());
+        let closest = || places.clone().filter(|_| spells.len() > MOST_SPELLS).min_by_key(apart);
+        let Some(at) = places.clone().next_back().filter(is_one).or_else(closest) else { return };
+        let Some(Spell { refusals, gap_ms }) = self.spells.remove(at) else { return };
+        self.spells[at - 1].refusals.append(&refusals);
+        self.spells[at - 1].gap_ms = self.spells[at - 1].gap_ms.or(gap_ms);
+    }
+}
+
+/// A flood's times, from [`Traces::known_from`].
+#[derive(Clone, Copy)]
+struct Flood {
+    began: i64,
+    /// When it was first refused.
+    refused: i64,
+    /// None of its flows opened later,
+    opened_by: i64,
+    /// or had a packet later than this.
+    heard_by: i64,
+}
+
+/// Finds the first of some `floods`, in the order in which they began, that has a time between its beginning and this `end`.
+fn finder(floods: &[Flood], end: impl Fn(&Flood) -> i64) -> impl Fn(i64) -> Option<Flood> {
+    let latest = Vec::from_iter(floods.iter().scan(i64::MIN, |latest, it| {
+        *latest = end(it).max(*latest);
+        Some(*latest)
+    }));
+    move |time| floods.get(latest.partition_point(|&it| it < time)).filter(|it| it.began <= time).copied()
 }
 
 #[derive(Clone)]
@@ -63,34 +129,40 @@ impl Traces {
         if !(0..OLDEST_MS).contains(&now.millis_since(self.known_from)) {
             self.known_from = ShardTime(now.0.wrapping_sub(OLDEST_MS as u32));
         }
-        let is_old = |time| !(0..REMEMBERED_MS).contains(&now.millis_since(time));
+        let is_older = |time, millis| !(0..millis).contains(&now.millis_since(time));
         self.rooms.retain(|_, history| {
-            while history.seconds.pop_front_if(|it| is_old(it.first)).is_some() {}
+            while history.spells.pop_front_if(|it| is_older(it.refusals.last, REMEMBERED_MS)).is_some() {}
+            let first = history.spells.front_mut().map(|it| &mut it.refusals.first);
+            for time in first.into_iter().chain([&mut history.news_at]).filter(|it| is_older(**it, OLDEST_MS))
+            {
+                *time = self.known_from;
+            }
             history.searched_in_vain_at.take_if(|at| now.millis_since(*at) >= PAUSE_MS);
-            !is_old(history.refused_at)
+            !history.spells.is_empty()
         });
     }
 
+    /// Takes the `refusals` of about a second.
     pub fn note(&mut self, room: InboundRoom, refusals: &Refusals) {
-        let second =
-            Second { first: refusals.first, last: refusals.last, callers: refusals.callers() as usize };
-        let is_news = second.callers >= FLOOD
-            || self.rooms.get(&room).is_none_or(|it| second.first.millis_since(it.refused_at) > 1000);
-        let new = || History { seconds: VecDeque::new(), refused_at: second.last, searched_in_vain_at: None };
+        let new = || History { spells: VecDeque::new(), news_at: refusals.last, searched_in_vain_at: None };
         let history = self.rooms.entry(room).or_insert_with(new);
-        history.refused_at = second.last;
-        if is_news {
-            history.seconds.drain(..history.seconds.len().saturating_sub(MOST_SECONDS - 1));
-            history.seconds.push_back(second);
-            history.searched_in_vain_at = None;
+        let was_calm =
+            history.spells.back().is_none_or(|it| refusals.first.millis_since(it.refusals.last) > 1000);
+        match history.spells.back_mut().filter(|it| it.goes_on_with(refusals)) {
+            Some(spell) => spell.append(refusals),
+            None => history.spells.push_back(Spell::of(*refusals)),
         }
+        if was_calm || history.spells.back().is_some_and(|it| it.gap_ms.is_some()) {
+            (history.news_at, history.searched_in_vain_at) = (refusals.last, None);
+        }
+        history.join_spells();
     }
 
     /// It counts only if the flows of any flood had been silent for long enough when it began.
     pub fn note_vain_search(&mut self, room: InboundRoom) {
         let Some(history) = self.rooms.get_mut(&room) else { return };
-        let is_past = |time| self.now.millis_since(time) > 2 * SILENCE.as_millis() as i32;
-        if is_past(self.known_from) && history.seconds.back().is_none_or(|it| is_past(it.last)) {
+        let is_past = |time| self.now.millis_since(time) > 2 * SILENCE_MS;
+        if is_past(self.known_from) && is_past(history.news_at) {
             history.searched_in_vain_at = Some(self.now);
         }
     }
@@ -110,60 +182,84 @@ impl Traces {
                 .into_iter()
                 .for_each(|it| rooms.entry(it).or_default().push(at));
         }
-        let mut floods = vec![None; strays.len()];
+        let mut ranks = vec![None; strays.len()];
         for (room, places) in &rooms {
-            let found = self.floods_of(room, &Vec::from_iter(places.iter().map(|&at| strays[at])));
-            places.iter().zip(found).for_each(|(&at, flood)| floods[at] = floods[at].or(flood));
+            let found = self.ranks_of(room, &Vec::from_iter(places.iter().map(|&at| strays[at])));
+            places.iter().zip(found).for_each(|(&at, rank)| ranks[at] = ranks[at].or(rank));
         }
         for places in rooms.values_mut() {
-            places.retain(|&at| floods[at].is_some());
+            places.retain(|&at| ranks[at].is_some());
             places
-                .sort_by_key(|&at| (strays[at].packets, floods[at], Reverse(self.millis(strays[at].opened))));
+                .sort_by_key(|&at| (strays[at].packets, ranks[at], Reverse(self.millis(strays[at].opened))));
         }
         rooms
     }
 
-    /// The second of a flood that each of a room's `strays` opened in, if that has left it. They are in the order in which they opened.
-    fn floods_of(&self, room: &InboundRoom, strays: &[Stray]) -> Vec<Option<i32>> {
-        let opened = Vec::from_iter(strays.iter().map(|it| self.millis(it.opened)));
-        let unseen = opened.windows(BURST).map(|it| [it[0], it[BURST - 1]]);
-        let mut spans = Vec::from_iter(unseen.filter(|&[first, last]| last <= 0 && last - first <= GAP_MS));
-        let has_unseen = !spans.is_empty();
-        let mut floor = 0;
-        for second in self.rooms.get(room).into_iter().flat_map(|it| &it.seconds) {
-            let refused = self.millis(second.first);
-            let before = opened.partition_point(|&it| it <= refused);
-            let (mut first, mut callers) = (refused, second.callers);
-            for &time in opened[floor.min(before)..before].iter().rev() {
-                if first - time > GAP_MS {
-                    break;
-                }
-                (first, callers) = (time, callers + 1);
-            }
-            if callers >= FLOOD {
-                spans.push([first, if second.callers >= FLOOD { self.millis(second.last) } else { refused }]);
-                floor = before;
-            }
-        }
-        spans.sort_by_key(|&[_, last]| last);
-        let span_at = |time: i32, after_ms: i32| {
-            let next = spans.partition_point(|&[_, last]| last + after_ms < time);
-            spans.get(next).filter(|&&[first, _]| first <= time).map(|&[_, last]| last)
-        };
-        let flood_of = |(stray, &opened): (&Stray, &i32)| {
+    /// For each of a room's `strays` that a flood has left, when that flood was first refused, or when the flow opened if that was much later.
+    /// They are in the order in which they opened.
+    fn ranks_of(&self, room: &InboundRoom, strays: &[Stray]) -> Vec<Option<i64>> {
+        let (opened, now) =
+            (Vec::from_iter(strays.iter().map(|it| self.millis(it.opened))), self.millis(self.now));
+        let mut floods = Vec::from_iter(bursts(&opened).chain(self.floods_in(room, &opened)));
+        floods.sort_by_key(|it| it.began);
+        let (opening_at, sending_at) =
+            (finder(&floods, |it| it.opened_by), finder(&floods, |it| it.heard_by));
+        let answered_at = finder(&floods, |it| it.opened_by + i64::from(ANSWERS_MS));
+        let rank_of = |(stray, &opened): (&Stray, &i64)| {
             let heard = self.millis(stray.heard);
-            match stray.is_tcp {
-                true => span_at(heard, ANSWERS_MS),
-                false => span_at(opened, GAP_MS)
-                    .filter(|_| span_at(heard, GAP_MS).is_some() || has_unseen && heard <= 0),
+            if stray.is_tcp {
+                return answered_at(heard).map(|it| it.refused.max(heard - i64::from(ANSWERS_MS)));
             }
+            // Until the flood is seen to be over, only a flow's own pace can say that it has stopped.
+            let is_over = (1..now).contains(&sending_at(heard)?.heard_by);
+            let is_overdue =
+                stray.packets < 3 || now - heard > 2 * (heard - opened) / (stray.packets - 1) as i64;
+            opening_at(opened).filter(|_| is_over || is_overdue).map(|it| it.refused.max(opened))
         };
-        strays.iter().zip(&opened).map(flood_of).collect()
+        strays.iter().zip(&opened).map(rank_of).collect()
     }
 
-    fn millis(&self, time: ShardTime) -> i32 {
-        time.millis_since(self.known_from)
+    /// The spells of a `room` that were floods, with the strays that `opened` in a run before them.
+    fn floods_in(&self, room: &InboundRoom, opened: &[i64]) -> impl Iterator<Item = Flood> {
+        let mut floor = 0;
+        self.rooms.get(room).into_iter().flat_map(|it| &it.spells).filter_map(
+            move |Spell { refusals, gap_ms }| {
+                let (refused, last) = (self.millis(refusals.first), self.millis(refusals.last));
+                let (gap, before) =
+                    (i64::from(gap_ms.unwrap_or(GAP_MS)), opened.partition_point(|&it| it <= refused));
+                let (mut began, mut callers) =
+                    (refused, (refusals.callers() as usize).min(FLOOD - usize::from(gap_ms.is_none())));
+                for &time in opened[floor.min(before)..before].iter().rev() {
+                    if began - time > gap {
+                        break;
+                    }
+                    (began, callers) = (time, callers + 1);
+                }
+                let opened_by = if gap_ms.is_some() { last } else { refused } + gap;
+                (callers >= FLOOD).then(|| {
+                    floor = opened.partition_point(|&it| it <= opened_by);
+                    // Senders that take turns may stop just before the turn of those that are refused.
+                    Flood { began, refused, opened_by, heard_by: last + gap + i64::from(refusals.pause_ms) }
+                })
+            },
+        )
     }
+
+    fn millis(&self, time: ShardTime) -> i64 {
+        time.millis_since(self.known_from).into()
+    }
+}
+
+/// What may have been floods before any refusal is known, by when the strays `opened`.
+fn bursts(opened: &[i64]) -> impl Iterator<Item = Flood> {
+    let gap = i64::from(GAP_MS);
+    let flood = move |it: &[i64]| Flood {
+        began: it[0],
+        refused: it[BURST - 1],
+        opened_by: it[BURST - 1] + gap,
+        heard_by: 0,
+    };
+    opened.windows(BURST).map(flood).filter(move |it| it.refused <= 0 && it.refused - it.began <= gap)
 }
 
 #[cfg(test)]
@@ -293,10 +389,85 @@ mod tests {
     #[test]
     fn a_flood_is_forgotten_before_the_time_could_go_round() {
         let (mut traces, room) = (Traces::from(at(0)), InboundRoom::Subscriber(home(0)));
-        refuse(&mut traces, room, 1000, 0, 2000);
-        assert_eq!(traces.rooms[&room].seconds.len(), MOST_SECONDS);
+        (0..400).for_each(|pulse| refuse(&mut traces, room, 1000, 5000 * pulse, 1));
+        assert_eq!(traces.rooms[&room].spells.len(), MOST_SPELLS);
         (0..30).for_each(|day| traces.note_time(at(2_000_000 + day * OLDEST_MS as u32)));
         let now = 2_000_000 + 29 * OLDEST_MS as u32;
         assert!(traces.rooms.is_empty() && left(&traces, room, &flows(80, now, 0)).is_empty());
+    }
+
+    /// So many `senders` take turns from 10 s on, one every `gap` ms, at a room of 99 places. Returns the flows of those that got in.
+    fn call(traces: &mut Traces, room: InboundRoom, senders: u32, gap: u32, packets: u32) -> Vec<Stray> {
+        let (mut strays, mut seconds) = (Vec::<Stray>::new(), BTreeMap::new());
+        for (sender, millis) in (0..packets).map(|n| (n % senders, 10_000 + n * gap)) {
+            if sender >= 99 {
+                let caller = SocketAddr::from(([203, 0, 113, sender as u8], (sender >> 8) as u16));
+                seconds.entry(millis / 1000).or_insert(Refusals::at(at(millis))).count(at(millis), caller);
+            } else if let Some(stray) = strays.get_mut(sender as usize) {
+                (stray.heard, stray.packets) = (at(millis), stray.packets + 1);
+            } else {
+                strays.extend(flows(1, millis, 0));
+            }
+        }
+        for refusals in seconds.values() {
+            traces.note_time(refusals.last);
+            traces.note(room, refusals);
+        }
+        traces.note_time(at(10_000 + packets * gap));
+        strays
+    }
+
+    /// How many of their flows are a flood's 5 s after their last packet. A sender that was there 4 s before them must not be.
+    fn left_by(senders: u32, gap: u32, packets: u32) -> usize {
+        let (mut traces, room) = (Traces::from(at(0)), InboundRoom::Subscriber(home(0)));
+        let strays = [call(&mut traces, room, senders, gap, packets), flows(1, 6000, 5000)].concat();
+        traces.note_time(traces.now.plus_millis(5000));
+        let left = left(&traces, room, &strays);
+        assert!(!left.contains(&99));
+        left.len()
+    }
+
+    #[test]
+    fn a_flood_is_remembered_however_long_it_lasts() {
+        for (gap, seconds) in [(10, 262), (10, 4000), (125, 4000)] {
+            assert_eq!(left_by(u32::MAX, gap, seconds * 1000 / gap), 99, "{seconds} s");
+        }
+    }
+
+    #[test]
+    fn a_flood_is_remembered_however_often_it_comes_back() {
+        let (mut traces, room) = (Traces::from(at(0)), InboundRoom::Subscriber(home(0)));
+        (0..400).for_each(|pulse| refuse(&mut traces, room, 1000, 10_020 + 5000 * pulse, 1));
+        assert_eq!(left(&traces, room, &flows(20, 10_000, 0)).len(), 20);
+    }
+
+    #[test]
+    fn a_slow_scan_is_a_flood_once_ten_of_its_callers_are_refused() {
+        assert_eq!([70, 125, 400, 2000].map(|gap| left_by(u32::MAX, gap, 160)), [99; 4]);
+        assert_eq!(left_by(u32::MAX, 125, 105), 0);
+    }
+
+    #[test]
+    fn senders_that_repeat_have_left_their_flows_wherever_in_their_round_they_stop() {
+        for (senders, gap, rounds) in [(100, 1, 90), (105, 1, 90), (105, 10, 20), (300, 3, 20), (3000, 3, 4)]
+        {
+            for more in [0, 50, 99] {
+                assert_eq!(left_by(senders, gap, senders * rounds + more), 99, "{senders}, {gap}, {more}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_sender_that_keeps_its_pace_is_spared_while_the_others_may_not_have_stopped() {
+        let (mut traces, room) = (Traces::from(at(0)), InboundRoom::Subscriber(home(0)));
+        let strays = call(&mut traces, room, 500, 10, 5000);
+        assert_eq!(left(&traces, room, &strays).len(), 0);
+        let mut new_owner = Traces::from(at(60_000));
+        let strays = Vec::from_iter(flows(80, 0, 59_000).into_iter().map(|it| Stray { packets: 12, ..it }));
+        let counts = [65_000, 75_000].map(|now| {
+            new_owner.note_time(at(now));
+            left(&new_owner, room, &strays).len()
+        });
+        assert_eq!(counts, [0, 80]);
     }
 }
