@@ -200,7 +200,8 @@ impl Traces {
     fn ranks_of(&self, room: &InboundRoom, strays: &[Stray]) -> Vec<Option<i64>> {
         let (opened, now) =
             (Vec::from_iter(strays.iter().map(|it| self.millis(it.opened))), self.millis(self.now));
-        let mut floods = Vec::from_iter(bursts(&opened).chain(self.floods_in(room, &opened)));
+        let mut floods =
+            Vec::from_iter(self.unseen_floods(room, &opened).chain(self.floods_in(room, &opened)));
         floods.sort_by_key(|it| it.began);
         let (opening_at, sending_at) =
             (finder(&floods, |it| it.opened_by), finder(&floods, |it| it.heard_by));
@@ -217,6 +218,22 @@ impl Traces {
             opening_at(opened).filter(|_| is_over || is_overdue).map(|it| it.refused.max(opened))
         };
         strays.iter().zip(&opened).map(rank_of).collect()
+    }
+
+    /// What may have been floods before any refusal is known, by when the strays `opened`: bursts, or runs at the pace of a flood that was going on.
+    fn unseen_floods(&self, room: &InboundRoom, opened: &[i64]) -> impl Iterator<Item = Flood> {
+        let mut spells = self.rooms.get(room).into_iter().flat_map(|it| &it.spells);
+        let gap_ms = spells
+            .find_map(|spell| spell.gap_ms.filter(|&it| self.millis(spell.refusals.first) <= it.into()));
+        let (count, within_ms) = gap_ms.map_or((BURST, GAP_MS), |it| (FLOOD, FLOOD as i32 * it / 2));
+        let flood = move |it: &[i64]| {
+            let last = it[count - 1];
+            Flood { began: it[0], refused: last, opened_by: last + i64::from(GAP_MS), heard_by: 0 }
+        };
+        opened
+            .windows(count)
+            .map(flood)
+            .filter(move |it| it.refused <= 0 && it.refused - it.began <= within_ms.into())
     }
 
     /// The spells of a `room` that were floods, with the strays that `opened` in a run before them.
@@ -248,18 +265,6 @@ impl Traces {
     fn millis(&self, time: ShardTime) -> i64 {
         time.millis_since(self.known_from).into()
     }
-}
-
-/// What may have been floods before any refusal is known, by when the strays `opened`.
-fn bursts(opened: &[i64]) -> impl Iterator<Item = Flood> {
-    let gap = i64::from(GAP_MS);
-    let flood = move |it: &[i64]| Flood {
-        began: it[0],
-        refused: it[BURST - 1],
-        opened_by: it[BURST - 1] + gap,
-        heard_by: 0,
-    };
-    opened.windows(BURST).map(flood).filter(move |it| it.refused <= 0 && it.refused - it.began <= gap)
 }
 
 #[cfg(test)]
@@ -455,6 +460,19 @@ mod tests {
                 assert_eq!(left_by(senders, gap, senders * rounds + more), 99, "{senders}, {gap}, {more}");
             }
         }
+    }
+
+    #[test]
+    fn a_new_owner_that_finds_a_flood_going_on_takes_the_strays_that_opened_at_its_pace() {
+        let room = InboundRoom::Subscriber(home(0));
+        let run = (0..99).flat_map(|n| flows(1, 10_000 + 10 * n, 0));
+        let strays = Vec::from_iter(run.chain(flows(1, 6000, 0)));
+        let counts = [19_900, 24_000].map(|refused| {
+            let mut traces = Traces::from(at(20_000));
+            refuse(&mut traces, room, 1000, refused, 5);
+            left(&traces, room, &strays).len()
+        });
+        assert_eq!(counts, [99, 0]);
     }
 
     #[test]
