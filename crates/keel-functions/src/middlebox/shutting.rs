@@ -29,6 +29,14 @@ impl<L: Layout> Flow<L> {
     }
 }
 
+/// Whether a `record` that was listed has gone, and one on another external address has its inside key now. A flow with former
+/// connections may only have changed places with one.
+pub(super) fn has_moved<L: Layout>(state: &mut State<'_, L>, record: &Flow<L>) -> bool {
+    mapping::find(state, Side::Inside, record).is_some_and(|(_, it)| {
+        it.as_ipv4().external().ip() != record.as_ipv4().external().ip() && !(it.is_flow() && it.has_former())
+    })
+}
+
 impl<L: Layout> Middlebox<L> {
     /// One `step` towards ending all that a record [counts](Flow::counts_flows): shuts it, and looks for a flow that is to be
     /// [ended](Self::end) next. Sleepers are left, as they let nobody in, and so is a port that the policy or a lease keeps open.
@@ -38,6 +46,9 @@ impl<L: Layout> Middlebox<L> {
         record: &Flow<L>,
         step: usize,
     ) -> ControlFlow<(), Option<Flow<L>>> {
+        if has_moved(state, record) {
+            return ControlFlow::Break(());
+        }
         let Some((was_shut, counter)) = self.shut(state, record, true) else { return ControlFlow::Break(()) };
         let ends = counter.as_ipv4();
         let is_shut = was_shut || counter.is_forward();

@@ -38,10 +38,14 @@ impl Callers {
         self.rig.inbound(&wire::udp(wire::with_port(SERVER, self.calls), self.port)).is_ok()
     }
 
-    /// As a node does for one page, with two calls before each of its first steps.
     fn kill(&mut self, is_chosen: impl Fn(&Flow) -> bool, takeover_at: usize) {
         let store = self.rig.pair.owner().store(ShardId(0)).unwrap();
         let page = Vec::from_iter(store.records_from(Slot(0)).map(|(_, it)| *it).filter(is_chosen));
+        self.end_page(page, takeover_at);
+    }
+
+    /// As a node does, with two calls before each of its first steps.
+    fn end_page(&mut self, page: Vec<Flow>, takeover_at: usize) {
         let mut steps = 0;
         for record in page {
             for step in 0.. {
@@ -143,4 +147,27 @@ fn a_flood_of_callers_does_not_outrun_a_change_of_customer() {
         (0..2).for_each(|_| _ = callers.call());
     }
     assert!(handover.is_done() && !callers.call());
+}
+
+#[test]
+fn what_was_listed_on_one_address_ends_nothing_that_the_port_has_since_opened_on_another() {
+    let settings =
+        |more| format!("{}\nnat.pool = ['198.18.0.0/31']\n{more}", sharing("endpoint-independent"));
+    let mut callers = Callers::at_mapping(&settings(String::new()));
+    let (old, page) = (callers.port, callers.rig.records());
+    callers.rig.apply(&settings(format!("nat.exclude = ['{}']", old.ip())));
+    callers.kill(|it| it.is_flow() || it.counts_flows(), usize::MAX);
+    callers.port = callers.rig.open(CLIENT).unwrap();
+    assert_ne!(callers.port.ip(), old.ip());
+    for is_mapping in [true, false] {
+        let before = callers.rig.records();
+        callers.end_page(
+            page.iter().copied().filter(|it| it.counts_flows() == is_mapping).collect(),
+            usize::MAX,
+        );
+        let is_live = |it: &&Flow| it.is_flow() && !it.is_resting();
+        let after = callers.rig.records();
+        assert!(before.iter().filter(is_live).all(|it| after.contains(it)), "{is_mapping}");
+    }
+    assert!(callers.call());
 }
