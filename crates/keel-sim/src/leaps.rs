@@ -12,6 +12,10 @@ use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, Situation, Verdict};
 /// Where a shard's time, which is 32 bits of milliseconds, wraps.
 const SHARD_TIME_WRAPS: Nanos = MILLISECOND << 32;
 
+/// A shard's clock takes no more than two weeks of any one leap. So a longer time passes in several, between which every worker has a turn.
+pub const LONGEST_LEAP: Nanos = 13 * 24 * 3600 * SECOND;
+const BETWEEN_LEAPS: Nanos = 25 * MILLISECOND;
+
 impl World {
     /// Makes the run an old one. No node may have started.
     pub fn backdate(&mut self) {
@@ -56,8 +60,12 @@ impl World {
             let boundary = (leap + 1000 * SECOND).next_multiple_of(unit << self.random.random_range(31..=32));
             node.offset = boundary - leap - self.random.random_range(faults.clone());
         }
-        self.run_for(LEAP_AT)?;
-        self.leap(leap);
+        self.run_for(LEAP_AT - leap / LONGEST_LEAP * BETWEEN_LEAPS)?;
+        for _ in 0..leap / LONGEST_LEAP {
+            self.leap(LONGEST_LEAP);
+            self.run_for(BETWEEN_LEAPS)?;
+        }
+        self.leap(leap % LONGEST_LEAP);
         self.timeline.set_calendar(old.calendar_ms - self.random.random_range(faults) / MILLISECOND);
         Ok(())
     }

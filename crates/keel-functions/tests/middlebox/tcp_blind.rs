@@ -139,6 +139,18 @@ fn a_caller_resets_an_older_connection_only_at_the_number_of_the_challenge() {
 
 /// It is also the history of a client that has restarted with a lower number, and is refused.
 #[test]
+#[should_panic = "it hears nothing"]
+fn open_bug_a_client_that_restarts_after_a_large_transfer_is_told_of_a_refusal() {
+    let mut tcp = after("SsA", Inside);
+    for sent in (0..1_000_000).step_by(50_000) {
+        assert_eq!(tcp.client(Tcp::at(OPENER + sent).ack(ANSWERER).data(50_000)), PASS);
+        assert_eq!(tcp.server(Tcp::at(ANSWERER).ack(OPENER + sent + 50_000)), PASS);
+    }
+    assert_eq!(tcp.client(Tcp::syn(OPENER + 1000)), PASS);
+    assert_eq!(tcp.server(Tcp::rst(ANSWERER + FAR).ack(OPENER + 1001)), PASS, "it hears nothing");
+}
+
+#[test]
 #[should_panic = "the RST passes"]
 fn open_bug_the_refusal_of_a_late_syn_of_an_earlier_connection_must_fit_the_window() {
     let mut tcp = after("SsADa", Inside);

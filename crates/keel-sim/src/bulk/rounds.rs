@@ -5,6 +5,7 @@ use rand::prelude::*;
 
 use super::hosts::Hosts;
 use super::{Bulk, LARGE_SHARD};
+use crate::leaps::LONGEST_LEAP;
 use crate::parts::node::Process;
 use crate::setup::Dimensions;
 use crate::traffic::TRIES;
@@ -29,7 +30,8 @@ impl World {
         self.wait_until_whole()?;
         // The shards' time wraps somewhere among the deadlines.
         let wrap = (MILLISECOND << 32) - self.random.random_range(0..5 * leap);
-        self.leap_with_backups(wrap)?;
+        (0..wrap / LONGEST_LEAP).try_for_each(|_| self.leap_with_backups(LONGEST_LEAP))?;
+        self.leap_with_backups(wrap % LONGEST_LEAP)?;
         // Most long runs have weeks with no fault, so that owners and backups grow old too.
         let calm = 3..3 + self.random.random_range(0..=rounds.saturating_sub(3));
         for round in 1..=rounds {
