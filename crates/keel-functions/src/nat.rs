@@ -20,7 +20,7 @@ use crate::{DropReason, Flow, Occupancy, SubscriberId, SubscriberName};
 pub(crate) struct PortChooser {
     /// Cryptographic, so that the ports seen do not give away the next (RFC 6056, section 3).
     random: StdRng,
-    /// The port that a closed connection has just given up for the next flow. Its block must be that flow's, or it could be freed with no rest.
+    /// The port that a closed connection has just given up for the next flow. That flow must take it: it has had no rest, and no other has been checked against its server's TIME-WAIT.
     pub reclaimed: Option<u16>,
 }
 
@@ -61,7 +61,7 @@ impl PortChooser {
             Some(block) => block,
             None => self.draw_block(nat, occupancy, (subscriber.id(), seat), block_limit, protocol)?,
         };
-        let port = ports.draw_port(seat.place, block, protocol, &mut self.random);
+        let port = ports.pick_port(seat.place, block, (protocol, self.reclaimed), &mut self.random);
         Ok((SocketAddrV4::new(seat.address, port), own_block.is_none()))
     }
 

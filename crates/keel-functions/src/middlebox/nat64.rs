@@ -55,7 +55,9 @@ impl<L: Layout> Middlebox<L> {
         let Some(remote) = headers.source.ipv4() else { return Ok(self.prefix_used_by(packet)) };
         let session = match self.ftp_invitation(state, headers) {
             Some((_, invitation)) => invitation.nat64(),
-            None => mapping::of(state, headers.protocol(), inside).and_then(|(_, mapping)| mapping.nat64()),
+            None => mapping::of(state, headers.protocol(), inside)
+                .and_then(|(_, mapping)| mapping.nat64())
+                .or_else(|| self.tftp_request(state, headers)?.1.nat64()),
         };
         let prefix = session.and_then(|it| self.plan.nat64_prefix_for(*remote.ip(), it.prefix));
         prefix.map(Some).ok_or(DropReason::Untranslatable)

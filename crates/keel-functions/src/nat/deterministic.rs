@@ -38,7 +38,7 @@ pub(super) fn choose(
         Ok((drawn.ok_or(DropReason::PoolFull)?, true))
     };
     let (block, is_new) = chosen.map_or_else(in_overflow, Ok)?;
-    Ok((SocketAddrV4::new(address, ports.draw_port(place, block, protocol, random)), is_new))
+    Ok((SocketAddrV4::new(address, ports.pick_port(place, block, (protocol, reclaimed), random)), is_new))
 }
 
 /// How many more blocks [`choose`] would give that subscriber.

@@ -261,6 +261,30 @@ impl Ports {
         head.held == [0; SPACES] || taken[bit / WORD] >> (bit % WORD) & 1 == 0 && holdings.any(has_block)
     }
 
+    /// The `wanted` port if it is one of the free ones in a block that has some, and otherwise any of those.
+    #[inline(always)]
+    pub fn pick_port(
+        &self,
+        address: usize,
+        block: u16,
+        (protocol, wanted): (Protocol, Option<u16>),
+        random: &mut impl Rng,
+    ) -> u16 {
+        match wanted {
+            Some(port) if self.has_free(address, block, protocol, port) => port,
+            _ => self.draw_port(address, block, protocol, random),
+        }
+    }
+
+    #[cold]
+    fn has_free(&self, address: usize, block: u16, protocol: Protocol, port: u16) -> bool {
+        let offset = usize::from(port).checked_sub(self.first_port + usize::from(block) * self.block_size);
+        offset.filter(|&it| it < self.block_size).is_some_and(|offset| {
+            let bit = space_of(protocol) * self.block_size + offset;
+            self.block(address, block).1[bit / WORD] >> (bit % WORD) & 1 == 0
+        })
+    }
+
     /// Any of the free ports in a block that has one, all equally likely.
     #[inline(always)]
     pub fn draw_port(&self, address: usize, block: u16, protocol: Protocol, random: &mut impl Rng) -> u16 {

@@ -562,3 +562,49 @@ fn a_control_connection_is_read_after_a_proxys_answer() {
         assert_eq!(control.call(DATA, named(&edited)), Ok(with_port(CLIENT, 6000)));
     }
 }
+
+#[test]
+fn a_tftp_request_that_is_older_than_the_gateway_is_answered_through_nat64() {
+    let mut rig = Rig::<Wide>::in_layout(1, &with_nat64(""));
+    let request = v6::udp(v6::CLIENT, embedded(TFTP));
+    rig.send(Inside, &request).unwrap();
+    rig.apply(&with_nat64(ON));
+    for transfer in [1000, 1001].map(|port| with_port(SERVER, port)) {
+        let external = ends(&rig.send(Inside, &request).unwrap()).0;
+        let answer = rig.send(Outside, &udp(transfer, external)).unwrap();
+        assert_eq!(answer[8..40], [embedded(transfer).ip().octets(), v6::CLIENT.ip().octets()].concat());
+        rig.take_over();
+        let reply = rig.send(Inside, &v6::udp(v6::CLIENT, embedded(transfer))).unwrap();
+        assert_eq!(ends(&reply), (external, transfer));
+    }
+}
+
+#[test]
+#[should_panic = "the first transfer is in the way"]
+fn open_bug_a_tftp_server_with_one_data_port_answers_again_after_the_gateway_is_turned_on() {
+    let mut rig = Rig::new("");
+    rig.outbound(&udp(CLIENT, TFTP)).unwrap();
+    rig.apply(ON);
+    let [first, second] = [(); 2].map(|()| {
+        let external = rig.outbound(&udp(CLIENT, TFTP)).unwrap();
+        rig.inbound(&udp(SERVER, external))
+    });
+    assert_eq!(first, Ok(CLIENT));
+    assert_eq!(second, Ok(CLIENT), "the first transfer is in the way");
+}
+
+#[test]
+#[should_panic = "the server has these ends in TIME-WAIT"]
+fn open_bug_an_invitation_gets_no_port_in_time_wait_whatever_port_its_server_calls_from() {
+    let limited = Client::new("nat.port_block = 4\nnat.block_limit = 1");
+    let mut client = Client { data: with_port(FTP, 2020), ..limited };
+    let first = client.transfer(6000, 1000);
+    let rig = &mut client.control.rig;
+    for port in [1, 2] {
+        let (from, to) = (with_port(CLIENT, port), with_port(STRANGER, 80));
+        crate::reclaim::open(rig, from, to).unwrap();
+        let last = crate::reclaim::nearly_close(rig, from, to);
+        rig.outbound(&last).unwrap();
+    }
+    assert_ne!(client.name(6001), first, "the server has these ends in TIME-WAIT");
+}

@@ -131,3 +131,57 @@ fn nor_does_one_see_them_if_the_closed_connections_port_rests_by_then() {
         assert_eq!(open(&mut rig, subscriber(1, 5), SERVER).is_ok(), kind == "per-flow");
     }
 }
+
+/// The first subscriber has closed connections on all the ports of three blocks but one in each, and its limit has become one block.
+fn beyond_a_lowered_limit(class: &str) -> Rig {
+    let limited = |limit| format!("nat.port_block = 4\nnat.block_limit = {limit}\n{class}");
+    let mut rig = Rig::new(&limited(3));
+    let (from, to) = (|n| subscriber(1, n), |n| with_port(SERVER, n));
+    let opened = (1..).map_while(|n| open(&mut rig, from(n), to(n)).ok()).count() as u16;
+    rig.end_flows(|it| it.external().port() % 4 == 0 && it.external().port() / 4 != 501);
+    (0..122).for_each(|_| rig.wait(1.0));
+    for n in 1..=opened {
+        if rig.records().iter().any(|it| it.is_flow() && it.remote() == to(n)) {
+            let last = nearly_close(&mut rig, from(n), to(n));
+            rig.outbound(&last).unwrap();
+        }
+    }
+    rig.apply(&limited(1));
+    rig
+}
+
+fn held_ports(rig: &mut Rig) -> BTreeSet<SocketAddrV4> {
+    rig.records().iter().filter(|it| it.holds_port()).map(|it| it.external()).collect()
+}
+
+#[test]
+fn beyond_its_limit_a_subscriber_gets_the_very_port_that_was_freed_for_it() {
+    let layout = "nat.pools = [{ name = 'a', addresses = ['198.18.1.0/31'] }]
+        subscribers.classes = [{ name = 'a', prefixes = ['100.64.0.0/30'], pool = 'a', deterministic = [\
+        { inside = '100.64.0.0/30', external = '198.18.1.0/31', first_port = 2000, ports = 4 }] }]";
+    for class in ["", layout] {
+        let mut rig = beyond_a_lowered_limit(class);
+        let (mut seen, mut reused) = (BTreeSet::new(), 0);
+        for (port, server) in (100..140).zip([101, 102, 103].into_iter().cycle()) {
+            let (from, to, held) = (subscriber(1, port), with_port(SERVER, server), held_ports(&mut rig));
+            let Ok(external) = open(&mut rig, from, to) else { continue };
+            assert!(held.is_subset(&held_ports(&mut rig)), "a port is free that has not rested {class}");
+            assert!(seen.insert((external, to)), "{to} sees {external} again {class}");
+            reused += usize::from(held.contains(&external));
+            let last = nearly_close(&mut rig, from, to);
+            rig.outbound(&last).unwrap();
+        }
+        assert!(reused >= 20, "{reused} {class}");
+    }
+}
+
+#[test]
+#[should_panic = "it keeps more than its limit"]
+fn open_bug_a_busy_subscriber_comes_down_to_a_lowered_limit() {
+    let mut rig = beyond_a_lowered_limit("");
+    for n in 100..300 {
+        _ = visit(&mut rig, n);
+        (0..5).for_each(|_| rig.wait(1.0));
+    }
+    assert!(held_ports(&mut rig).len() <= 4, "it keeps more than its limit");
+}
