@@ -25,6 +25,7 @@ These rules are a new kind of `FormerFlows`, for when a customer has surely left
 ## What is left
 
 A TCP connection on a copy that was made after the change still goes by its deadline. That takes a new replica, and a takeover by it, between the change and the message.
+A change of `flows.max` in that time does the same, since the new table gives every record one date.
 So does any other flow that opened before the cluster had sessions or format 17. Both end with the next prompt Start.
 
 `former_timeouts` stays, for those and for the dead line. The deadline is all that says when *either* end last sent.

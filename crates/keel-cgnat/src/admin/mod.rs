@@ -13,7 +13,9 @@ pub(crate) use self::floods::{FloodReport, Hold, Holds, WorstAddresses};
 pub(crate) use self::messages::{
     Census, Location, Measure, Probe, Prospect, Request, Response, ShardCounts, Weight,
 };
-pub(crate) use self::sessions::{Notice, Notices, Outcomes, SessionUpdate, SessionUpdates, SharedHandovers};
+pub(crate) use self::sessions::{
+    Notice, Notices, OtherSessions, Outcomes, SessionUpdate, SessionUpdates, SharedHandover, SharedHandovers,
+};
 pub(crate) use self::several::Several;
 pub use crate::block_log::{Block, Search, Subject};
 pub use crate::plan::Filter;

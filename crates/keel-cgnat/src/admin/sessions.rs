@@ -42,7 +42,27 @@ pub(crate) struct SessionUpdate {
 
 /// Ends the flows of the subscribers that share a prefix's record, in each of some shards.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SharedHandovers(pub Vec<(ShardId, SubscriberName, FormerFlows)>);
+pub(crate) struct SharedHandovers(pub Vec<(ShardId, SharedHandover)>);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SharedHandover {
+    pub prefix: SubscriberName,
+    pub former: FormerFlows,
+    /// It ends nothing of a subscriber whose own record has another session.
+    pub report: SessionReport,
+    /// Nor in these prefixes.
+    pub spared: Vec<SubscriberName>,
+}
+
+/// Asks whether each record, in its shard, has another session for the latest than that of the report.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OtherSessions(pub Vec<Notice>);
+
+impl FunctionRequest for OtherSessions {
+    const TOPIC: u8 = 31;
+    /// Nothing is certain of one that is left out.
+    type Response = Vec<(SubscriberName, bool)>;
+}
 
 impl FunctionRequest for SharedHandovers {
     const TOPIC: u8 = 30;
@@ -70,7 +90,12 @@ mod tests {
                     + &keel_samples::message::<(FindReports, Found)>("FindReports")
                     + &match format.runtime {
                         16 => String::new(),
-                        _ => keel_samples::message::<SharedHandovers>("SharedHandovers"),
+                        _ => {
+                            keel_samples::message::<SharedHandovers>("SharedHandovers")
+                                + &keel_samples::message::<(OtherSessions, Vec<(SubscriberName, bool)>)>(
+                                    "OtherSessions",
+                                )
+                        }
                     }
             }
         });

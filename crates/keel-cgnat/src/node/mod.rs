@@ -42,8 +42,8 @@ use self::log_copies::Copies;
 use self::log_host::LogHost;
 pub use self::radius::rehearse as rehearse_radius;
 use crate::admin::{
-    Census, Holds, Location, Notices, Request, Response, Search, SessionUpdates, Several, ShardCounts,
-    SharedHandovers, WorstAddresses,
+    Census, Holds, Location, Notices, OtherSessions, Request, Response, Search, SessionUpdates, Several,
+    ShardCounts, SharedHandovers, WorstAddresses,
 };
 use crate::block_log::{
     self, AccountLines, Count, Courier, Exchange, Files, FindReports, FlowRequest, Host, LocalDisk, Located,
@@ -208,6 +208,10 @@ impl<L: Layout> Extension for Services<L> {
             if let Some(SessionUpdates(updates)) = request.open() {
                 let outcomes = radius::store_sessions::<L>(&self.host.node, updates).await;
                 return Some(Envelope::reply::<SessionUpdates>(&outcomes));
+            }
+            if let Some(notices) = request.open() {
+                let answers = radius::find_other_sessions::<L>(&self.host.node, notices).await;
+                return Some(Envelope::reply::<OtherSessions>(&answers));
             }
             if let Some(handovers) = request.open() {
                 let outcomes = radius::hand_over_shared::<L>(&self.host.node, handovers).await;

@@ -29,8 +29,9 @@ const NOBODY: u32 = 0;
 /// Bits of [`Stored::standing`]. Format 16 has only the first, and takes any for that.
 const HAS_STOPPED: u32 = 1;
 const IS_CONTESTED: u32 = 1 << 1;
+const HAS_ONLY_LAST_FLOWS: u32 = 1 << 2;
 /// From here up: the seconds from its beginning to its last report.
-const LASTED_SHIFT: u32 = 2;
+const LASTED_SHIFT: u32 = 3;
 
 contents! {
     /// A [`Session`] in its record.
@@ -52,6 +53,8 @@ struct Session {
     stay: Stay,
     /// It lies [around](Order::Around) the first of the `past` ones, which may still have the address. Its stay begins with its first report.
     is_contested: bool,
+    /// Its Stop has ended all its flows but those of its last second, by which a delay may have been rounded up.
+    has_only_last_flows: bool,
     id: u32,
     /// Whose flows the subscriber may have, or [`NOBODY`].
     account: u32,
@@ -115,6 +118,9 @@ impl Session {
         ended: Option<FormerFlows>,
         format: Format,
     ) -> (Self, Option<FormerFlows>) {
+        // A delay is more exact than a stamp, but format 16 ends all flows for a report that this makes prompt.
+        let stamp_ms = report.stamp_s.filter(|_| format.runtime < 17).map(|it| SECOND_MS * i64::from(it));
+        let report = &SessionReport { time_ms: report.time_ms.min(stamp_ms.unwrap_or(i64::MAX)), ..*report };
         let (session, former) = match known {
             None => (Self::begun_by(report, [0; _]), FormerFlows::left_for(report)),
             Some(known) if known.id != report.session => match known.give_way_to(report, format) {
@@ -145,11 +151,16 @@ impl Session {
         }
         let until_ms = report.delayed_since_ms().unwrap_or(report.time_ms.saturating_add(ROUNDING_MS));
         let former = FormerFlows::Opened { from_ms, until_ms };
-        // If it leaves any that may be this account's, the next one's Start must end them. A delay may have been rounded up.
-        let leaves_some = from_ms.is_some()
-            || report.delayed_since_ms().is_some()
-            || matches!(ended, Some(FormerFlows::SilentSince(_)));
-        (Self { account: if leaves_some { session.account } else { NOBODY }, ..session }, Some(former))
+        // If it leaves any that may be this account's, the next one's Start must end them.
+        let leaves_some = from_ms.is_some() || matches!(ended, Some(FormerFlows::SilentSince(_)));
+        let session = match report.delayed_since_ms() {
+            _ if leaves_some => session,
+            Some(last_ms) if format.runtime >= 17 => {
+                Self { stay: Stay { last_ms, ..session.stay }, has_only_last_flows: true, ..session }
+            }
+            _ => Self { account: NOBODY, ..session },
+        };
+        (session, Some(former))
     }
 
     /// The same for a report about another session, if that has the address after this one. What its Stop ends is left out.
@@ -182,7 +193,16 @@ impl Session {
             Order::After if self.account == next.account => Some((next, None)),
             Order::After if report.is_promptly_after(report.began_ms()) => {
                 let until_ms = report.delayed_since_ms().unwrap_or(report.came_ms);
-                Some((next, Some(FormerFlows::Opened { from_ms: None, until_ms })))
+                // The record has that time rounded down.
+                let left_ms = self.stay.last_ms.saturating_add(ROUNDING_MS);
+                let former = match FormerFlows::left_for(report) {
+                    _ if !self.has_only_last_flows => FormerFlows::Opened { from_ms: None, until_ms },
+                    Some(FormerFlows::SilentSince(time_ms)) if time_ms > left_ms => {
+                        FormerFlows::LeftAt(time_ms)
+                    }
+                    _ => FormerFlows::Opened { from_ms: None, until_ms: until_ms.min(left_ms) },
+                };
+                Some((next, Some(former)))
             }
             Order::After if self.stay.last_ms > report.began_ms().saturating_add(ROUNDING_MS) => {
                 Some((next, Some(since_last)))
@@ -210,7 +230,14 @@ impl Session {
 
     fn begun_by(report: &SessionReport, past: [u32; 4]) -> Self {
         let account = report.account.max(NOBODY + 1);
-        Self { stay: Stay::of(report), is_contested: false, id: report.session, account, past }
+        Self {
+            stay: Stay::of(report),
+            is_contested: false,
+            has_only_last_flows: false,
+            id: report.session,
+            account,
+            past,
+        }
     }
 
     /// The earlier sessions with one more, and without `another`.
@@ -231,15 +258,18 @@ impl Session {
             stamp_s: (stamp_s != 0).then_some(stamp_s),
             has_stopped: standing & HAS_STOPPED != 0,
         };
-        Self { stay, is_contested: standing & IS_CONTESTED != 0, id, account, past }
+        let [is_contested, has_only_last_flows] =
+            [IS_CONTESTED, HAS_ONLY_LAST_FLOWS].map(|it| standing & it != 0);
+        Self { stay, is_contested, has_only_last_flows, id, account, past }
     }
 
     fn stored(self, now: ShardTime, format: Format) -> Stored {
-        let Self { stay: Stay { began_ms, last_ms, stamp_s, has_stopped }, is_contested, id, account, past } =
-            self;
+        let Self { stay: Stay { began_ms, last_ms, stamp_s, has_stopped }, id, account, past, .. } = self;
         let lasted_s =
             (last_ms.saturating_sub(began_ms) / SECOND_MS).clamp(0, (u32::MAX >> LASTED_SHIFT).into());
-        let more = (lasted_s as u32) << LASTED_SHIFT | (u32::from(is_contested) * IS_CONTESTED);
+        let more = (lasted_s as u32) << LASTED_SHIFT
+            | (u32::from(self.is_contested) * IS_CONTESTED)
+            | (u32::from(self.has_only_last_flows) * HAS_ONLY_LAST_FLOWS);
         Stored {
             began_ms,
             stamp_s: stamp_s.unwrap_or(0),
@@ -275,6 +305,20 @@ impl<L: Layout> Middlebox<L> {
     pub fn has_flows_of(&self, state: &State<'_, L>, subscriber: SubscriberId) -> Option<bool> {
         (self.check_policy().is_ok() && !self.plan().has_elsewhere(subscriber, state.shard()))
             .then(|| state.derived().has_subscriber(subscriber))
+    }
+
+    /// Whether the record with this `name` has another session for the latest, even after a `report`. It is for the record's shard.
+    pub fn has_another_session(
+        &self,
+        state: &mut State<'_, L>,
+        name: SubscriberName,
+        report: &SessionReport,
+    ) -> bool {
+        Typed::<Stored, L>::find(state, Side::Inside, &keys_of(name)).is_some_and(|(_, record)| {
+            let (latest, _) =
+                Session::after(Some(Session::read(record.contents())), report, None, self.format());
+            latest.id != report.session
+        })
     }
 
     /// Stores what these `reports` say, in their order, unless they end more flows than have `ended`. It is for

@@ -152,6 +152,37 @@ fn a_report_that_states_a_short_delay_leaves_the_next_customers_first_flows() {
 }
 
 #[test]
+fn the_start_after_a_retried_stop_ends_what_that_has_left_and_none_of_its_own_flows() {
+    for (pause_s, is_dated) in [(2, false), (2, true), (60, false), (60, true)] {
+        let mut line = Line::new(ROOM);
+        line.tell(1, Start, 0);
+        // Its delay is rounded up.
+        let stop = SessionReport { stamp_s: None, ..line.dated(1, Stop, 3) };
+        line.wait(1);
+        line.open(1);
+        line.take(stop);
+        line.wait(pause_s);
+        line.open(2);
+        line.take(SessionReport { is_dated, ..line.bare(2, Start) });
+        assert_eq!(line.live(), [2], "{pause_s}, {is_dated}");
+    }
+}
+
+#[test]
+fn a_stop_is_late_by_its_stamp_in_format_16() {
+    let mut line = Line::new(ROOM);
+    line.rig.pair.functions_mut().for_each(|it| it.use_format(Formats::RUNTIME.oldest));
+    line.tell(1, Start, 0);
+    line.open(1);
+    line.wait(1);
+    let stop = line.dated(1, Stop, 4);
+    line.wait(3);
+    line.open(2);
+    line.take(SessionReport { time_ms: line.now_ms() - 2000, ..stop });
+    assert_eq!(line.live(), [2]);
+}
+
+#[test]
 #[should_panic = "it has ended"]
 fn open_bug_a_stop_that_does_not_show_that_it_is_late_ends_the_next_customers_flows() {
     let mut line = Line::new(ROOM);

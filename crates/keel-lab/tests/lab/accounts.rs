@@ -396,6 +396,20 @@ fn a_change_of_customer_ends_the_flows_of_every_subscriber_in_a_prefix() -> Resu
             "{status} of {account}"
         );
     }
+    // A dead line's Stop comes after a part of its prefix has gone to another. An upgrade leaves the records as the last case does.
+    for (port, part, stay) in [
+        (5003, "100:100::/56", [false, true, false, true]),
+        (5004, "100:f000::/52", [false, false, true, true]),
+        (5005, "100::/56", [true; 4]),
+    ] {
+        let (dead, next) = (format!("dead{port}"), format!("next{port}"));
+        report(&lab, 0, "Start", &dead, "Delegated-IPv6-Prefix=2001:db8:100::/48")?;
+        report(&lab, 0, "Start", &next, &format!("Delegated-IPv6-Prefix=2001:db8:{part}"))?;
+        let homes = open(port)?;
+        report(&lab, 0, "Stop", &dead, "Delegated-IPv6-Prefix=2001:db8:100::/48")?;
+        assert_eq!(homes.iter().map(is_open).collect::<Result<Vec<_>>>()?, stay, "{part}");
+        report(&lab, 0, "Stop", &next, &format!("Delegated-IPv6-Prefix=2001:db8:{part}"))?;
+    }
     Ok(())
 }
 

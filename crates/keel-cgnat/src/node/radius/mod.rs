@@ -21,7 +21,7 @@ use self::board::Outcome;
 use self::lane::{Lane, Pending, Queue};
 use self::message::{Fault, LONGEST, Request};
 pub(super) use self::owners::Owners;
-pub(super) use self::sessions::{Sessions, hand_over_shared, store as store_sessions};
+pub(super) use self::sessions::{Sessions, find_other_sessions, hand_over_shared, store as store_sessions};
 use self::socket::Arrivals;
 use crate::block_log::{Files, Host, Keeper, Report, runtime, timestamp};
 use crate::config::{Config, Radius};

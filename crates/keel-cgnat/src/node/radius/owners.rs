@@ -9,7 +9,6 @@ use keel_node::function::FunctionRequest;
 use keel_state::{Entry, Member, ShardId};
 use tokio::time::timeout;
 
-use crate::admin::Outcomes;
 use crate::block_log::{Contacts, Host, ask, while_in_contact};
 
 /// For a node to answer. It is given up sooner if it drops out of contact.
@@ -31,19 +30,23 @@ impl Owners {
     }
 
     /// Sends each owner one `request`, with the `items` for its shards. Returns what those that have answered say.
-    pub(super) async fn tell<T, Q: FunctionRequest<Response = Outcomes> + Send + Sync + 'static>(
+    pub(super) async fn tell<
+        T,
+        U: Send + 'static,
+        Q: FunctionRequest<Response = Vec<U>> + Send + Sync + 'static,
+    >(
         &self,
         host: &impl Host,
         items: Vec<(ShardId, T)>,
         request: fn(Vec<T>) -> Q,
-    ) -> Outcomes {
+    ) -> Vec<U> {
         let mut by_node = BTreeMap::<_, Vec<_>>::new();
         for (shard, item) in items {
             if let Some(&owner) = self.by_shard().get(&shard) {
                 by_node.entry(owner).or_default().push(item);
             }
         }
-        let (mut asking, mut outcomes) = (Vec::new(), Outcomes::new());
+        let (mut asking, mut outcomes) = (Vec::new(), Vec::new());
         if !by_node.is_empty()
             && let Some(Contacts { me, present, .. }) = host.contacts().await
         {

@@ -7,6 +7,8 @@ use keel_functions::{Plan, Realm, SubscriberName};
 use keel_state::ShardId;
 
 pub(super) const WITH_OWN_RECORDS: usize = 256;
+/// No message is about a shorter prefix.
+const SHORTEST: u8 = 48;
 
 /// Those that have a record for a report's address or prefix, each with the shard whose owner sees to it.
 pub(super) fn with_records(plan: &Plan, reported: SubscriberName) -> Vec<(ShardId, SubscriberName)> {
@@ -23,12 +25,24 @@ pub(super) fn sharing(plan: &Plan, name: SubscriberName) -> impl Iterator<Item =
     parts(plan, name).skip(WITH_OWN_RECORDS).filter_map(|it| with_shard(plan, it))
 }
 
+/// The other prefixes within and around one that has a shared record, which may have such a record too.
+pub(super) fn overlapping(plan: &Plan, name: SubscriberName) -> Vec<SubscriberName> {
+    let IpNet::V6(prefix) = name.network() else { return Vec::new() };
+    let shared_below =
+        plan.prefix_around(prefix.addr().into()).prefix_len().saturating_sub(WITH_OWN_RECORDS.ilog2() as u8);
+    let around = std::iter::successors(prefix.supernet(), |it| it.supernet())
+        .take_while(|it| it.prefix_len() >= SHORTEST);
+    let within =
+        (prefix.prefix_len() + 1..shared_below).flat_map(|it| prefix.subnets(it).into_iter().flatten());
+    around.chain(within).map(|it| SubscriberName::of_prefix(it.addr(), it.prefix_len())).collect()
+}
+
 fn is_prefix(name: SubscriberName) -> bool {
     matches!(name.network(), IpNet::V6(prefix) if Realm::behind(prefix).is_none())
 }
 
 /// The subscribers that would lie wholly in a prefix.
-fn parts(plan: &Plan, name: SubscriberName) -> impl Iterator<Item = SubscriberName> + use<> {
+pub(super) fn parts(plan: &Plan, name: SubscriberName) -> impl Iterator<Item = SubscriberName> + use<> {
     let length = plan.prefix_around(name.network().addr()).prefix_len();
     let subnets = match name.network() {
         IpNet::V6(prefix) if is_prefix(name) => prefix.subnets(length).ok(),

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use keel_functions::{FormerFlows, Handover, Layout, Middlebox, Obstacle, Plan, State, SubscriberName};
+use keel_functions::{
+    FormerFlows, Handover, Layout, Middlebox, Obstacle, Plan, SessionReport, State, SubscriberName,
+};
 use keel_node::node::Handle;
 use keel_state::{Engine, Mark, ShardId};
 use tokio::sync::Semaphore;
@@ -16,7 +18,9 @@ use tokio::time::sleep;
 use super::claims::Claims;
 use super::owners::Owners;
 use super::prefixes;
-use crate::admin::{Notice, Notices, Outcomes, SessionUpdate, SessionUpdates, SharedHandovers};
+use crate::admin::{
+    Notice, Notices, OtherSessions, Outcomes, SessionUpdate, SessionUpdates, SharedHandover, SharedHandovers,
+};
 use crate::block_log::Host;
 use crate::node::log_host::LogHost;
 use crate::node::walk;
@@ -96,7 +100,8 @@ async fn settle<L: Layout>(
             let done = share.tenure.hand_over::<L>(handovers).await?;
             own.into_iter().zip(done).for_each(|((at, ..), it)| share.updates[at].ended = Some(it.ended()));
             for (at, prefix, former) in shared {
-                share.updates[at].ended = hand_over_everywhere(&host, &owners, prefix, former).await;
+                let report = *share.updates[at].reports.last()?;
+                share.updates[at].ended = hand_over_everywhere(&host, &owners, prefix, report, former).await;
             }
             Some(share)
         }
@@ -119,14 +124,31 @@ async fn hand_over_everywhere<L: Layout>(
     host: &LogHost<L>,
     owners: &Owners,
     prefix: SubscriberName,
+    report: SessionReport,
     former: FormerFlows,
 ) -> Option<FormerFlows> {
     // Nodes of format 16 cannot be asked, and leave those flows.
     if host.node.format().await?.runtime < 17 {
         return Some(former);
     }
-    let shards = (0..host.plan().shards()).map(ShardId);
-    let items = shards.clone().map(|shard| (shard, (shard, prefix, former))).collect();
+    // This record has not heard of sessions with other prefixes. Nor has it of those before format 17, as its first subscriber's has.
+    let plan = host.plan();
+    let first = prefixes::parts(&plan, prefix).next()?;
+    let ask = |subscriber| {
+        let shard = plan.shard_of_session(subscriber);
+        (shard, Notice { shard, subscriber, report })
+    };
+    let questions = Vec::from_iter(prefixes::overlapping(&plan, prefix).into_iter().chain([first]).map(ask));
+    let (asked, answers) = (questions.len(), owners.tell(host, questions, OtherSessions).await);
+    (answers.len() == asked).then_some(())?;
+    let spared =
+        Vec::from_iter(answers.into_iter().filter_map(|(name, has_another)| has_another.then_some(name)));
+    if spared.contains(&first) {
+        return Some(former);
+    }
+    let (shards, handover) =
+        ((0..plan.shards()).map(ShardId), SharedHandover { prefix, former, report, spared });
+    let items = shards.clone().map(|shard| (shard, (shard, handover.clone()))).collect();
     let outcomes = owners.tell(host, items, SharedHandovers).await;
     let ended = |(_, it)| if let Some(Obstacle::Flows(ended)) = it { Some(ended) } else { None };
     let ended = Vec::from_iter(outcomes.into_iter().filter_map(ended));
@@ -138,32 +160,54 @@ fn least_of(former: FormerFlows, ended: impl IntoIterator<Item = FormerFlows>) -
     ended.into_iter().find(|&it| it != former).unwrap_or(former)
 }
 
+/// For the owner of those records' shards.
+pub(in crate::node) async fn find_other_sessions<L: Layout>(
+    node: &Handle,
+    OtherSessions(notices): OtherSessions,
+) -> Vec<(SubscriberName, bool)> {
+    let find = |node, shard, notices| async move {
+        let look = |function: &mut Middlebox<L>, state: &mut State<'_, L>, it: Notice| {
+            Some((it.subscriber, function.has_another_session(state, it.subscriber, &it.report)))
+        };
+        Tenure::begin::<L>(node, shard).await?.transact(notices, look).await
+    };
+    let shares = by_shard(notices.into_iter().map(|it| (it.shard, it)));
+    at_once(Vec::from_iter(shares.map(|(shard, notices)| find(node.clone(), shard, notices)))).await.concat()
+}
+
 /// For the owner of those shards.
 pub(in crate::node) async fn hand_over_shared<L: Layout>(
     node: &Handle,
     SharedHandovers(items): SharedHandovers,
 ) -> Outcomes {
     let (plan, mut members) = (within(&*node.plan()).clone(), BTreeMap::new());
-    let work = |(shard, prefix, former)| {
+    let work = |(shard, SharedHandover { prefix, former, report, spared })| {
         let by_shard = members
             .entry(prefix)
             .or_insert_with(|| BTreeMap::from_iter(by_shard(prefixes::sharing(&plan, prefix))));
-        let here: Vec<SubscriberName> = by_shard.remove(&shard).unwrap_or_default();
+        let mut here: Vec<SubscriberName> = by_shard.remove(&shard).unwrap_or_default();
+        here.retain(|name| !spared.iter().any(|it| it.network().contains(&name.network())));
         let node = node.clone();
         async move {
-            let look = move |function: &mut Middlebox<L>,
-                             state: &mut State<'_, L>,
-                             names: Vec<SubscriberName>| {
-                let mut handovers = Vec::new();
-                for id in names.into_iter().map(|it| it.id()) {
-                    handovers.extend(function.has_flows_of(state, id)?.then(|| Handover::new(id, former)));
-                }
-                Some(handovers)
+            let look =
+                move |function: &mut Middlebox<L>, state: &mut State<'_, L>, names: Vec<SubscriberName>| {
+                    let mut with_flows = Vec::new();
+                    for name in names {
+                        with_flows.extend(function.has_flows_of(state, name.id())?.then_some(name));
+                    }
+                    Some(with_flows)
+                };
+            let judge = move |function: &mut Middlebox<L>, state: &mut State<'_, L>, name: SubscriberName| {
+                Some(
+                    (!function.has_another_session(state, name, &report))
+                        .then(|| Handover::new(name.id(), former)),
+                )
             };
             let tenure = Tenure::begin::<L>(node, shard).await?;
             let found =
                 tenure.transact(here.chunks(LOOKS_AT_ONCE).map(<[_]>::to_vec).collect(), look).await?;
-            let done = tenure.hand_over::<L>(found.into_iter().flatten().collect()).await?;
+            let handovers = tenure.transact(found.concat(), judge).await?;
+            let done = tenure.hand_over::<L>(handovers.into_iter().flatten().collect()).await?;
             Some((prefix, Some(Obstacle::Flows(least_of(former, done.iter().map(Handover::ended))))))
         }
     };
