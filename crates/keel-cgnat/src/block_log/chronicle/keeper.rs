@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
@@ -116,13 +116,18 @@ impl Chronicle {
 /// As a run of the node begins, before it writes or sends anything. A disk that fails is tried again by [`run`].
 pub(in crate::block_log) fn begin(files: &Files) {
     files.chronicle.state().is_asking = true;
-    let is_empty = files.hung.guard(files.root(), |root, _| Ok(fs::read_dir(root)?.next().is_none()));
+    let is_empty = files.hung.guard(files.root(), |root, _| is_empty(root));
     if is_empty.unwrap_or(false) {
         files.chronicle.note_empty()
     } else {
         files.chronicle.note_loss()
     }
     let _ = load(files);
+}
+
+/// A new file system may be mounted there.
+fn is_empty(folder: &Path) -> io::Result<bool> {
+    Ok(fs::read_dir(folder)?.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found")))
 }
 
 pub(in crate::block_log) fn run(files: &Files, host: &impl Host, credentials: &Credentials) {
@@ -193,4 +198,19 @@ fn notice_loss(files: &Files) {
 
 fn path(files: &Files) -> PathBuf {
     files.root().join("chronicle.json")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block_log::fixtures::Scratch;
+
+    #[test]
+    fn a_new_file_system_is_empty() {
+        let folder = Scratch::new();
+        for (name, expected) in [("lost+found", true), ("n1", false)] {
+            fs::create_dir_all(folder.path().join(name)).unwrap();
+            assert_eq!(is_empty(folder.path()).unwrap(), expected, "{name}");
+        }
+    }
 }
