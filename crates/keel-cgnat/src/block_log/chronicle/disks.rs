@@ -40,6 +40,11 @@ impl Disk {
         *known = incarnation.max(*known);
     }
 
+    /// Whether its node began with it empty, and has watched it ever since.
+    fn is_in_first_run(&self) -> bool {
+        self.first_ms == Some(self.watched_from_ms) && self.empty_ms == self.watched_from_ms
+    }
+
     /// Not a new node's.
     fn was_emptied_after(&self, time_ms: u64) -> bool {
         self.empty_ms >= time_ms && self.first_ms.is_some_and(|first_ms| first_ms < self.empty_ms)
@@ -76,13 +81,12 @@ impl Chronicle {
 
     /// Whether the node `keeper` must still have every copy that it was given of the events of `node`, from that time on.
     pub(super) fn has_kept(&self, keeper: &str, node: &str, kind: EventKind, from_ms: u64) -> bool {
-        let compared_ms = self
-            .state()
-            .facts
-            .disks
-            .get(node)
-            .map(|it| it.compared_ms[usize::from(kind == EventKind::Flows)]);
-        self.watched_from_ms(keeper).is_some_and(|since_ms| since_ms < from_ms.max(compared_ms.unwrap_or(0)))
+        let disks = &self.state().facts.disks;
+        let Some(keeper) = disks.get(keeper) else { return false };
+        let compared_ms = disks.get(node).map(|it| it.compared_ms[usize::from(kind == EventKind::Flows)]);
+        // Nodes that began together have had no time to compare, and nothing to lose.
+        keeper.watched_from_ms < from_ms.max(compared_ms.unwrap_or(0))
+            || keeper.is_in_first_run() && disks.get(node).is_some_and(Disk::is_in_first_run)
     }
 
     /// This node's disk has no file.

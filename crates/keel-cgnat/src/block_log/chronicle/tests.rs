@@ -231,6 +231,8 @@ async fn a_disk_stands_in_for_an_absent_node_only_if_it_has_been_watched_since_t
         keeper::save(keeper).unwrap();
     };
     assert!(is_doubted(&keeper, 0).await, "they have never been compared");
+    talk(&away.chronicle, &keeper).await;
+    assert!(!is_doubted(&keeper, 0).await, "both began empty, and neither has restarted");
     compare(&keeper).await;
     assert!(!is_doubted(&keeper, 0).await);
 
