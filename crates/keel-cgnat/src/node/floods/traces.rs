@@ -340,6 +340,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "the scan keeps its room"]
+    fn open_bug_a_slow_scan_that_only_just_overfills_the_room_is_a_flood() {
+        let (mut traces, room) = (Traces::from(at(0)), InboundRoom::Subscriber(home(0)));
+        let strays = Vec::from_iter((0..40).flat_map(|n| flows(1, 10_000 + 500 * n, 0)));
+        refuse(&mut traces, room, 2, 30_000, 1);
+        assert!(!left(&traces, room, &strays).is_empty(), "the scan keeps its room");
+    }
+
+    #[test]
     fn a_search_in_vain_puts_off_only_that_of_its_own_room_until_a_flood_comes() {
         let (mut traces, rooms) = (Traces::from(at(0)), [0, 1].map(|it| InboundRoom::Subscriber(home(it))));
         rooms.into_iter().for_each(|room| refuse(&mut traces, room, 1, 10_000, 20));
