@@ -43,9 +43,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         faults.debts.settle(self.log.committed());
         // A log that nobody acknowledges must not grow, and one that is drained for a handover must not either.
         let may_write = !logs || commits && self.stopped_until.is_none();
-        if longest.is_some() && may_write && faults.has_news(&self.log.notes) {
-            let (clock, millis) =
-                (&self.log.clock, |it: Duration| it.min(ShardTime::MAX_SPAN).as_millis() as u32);
+        // Fixed lifetimes leave skips out even where no flow gets time back.
+        let clock = &self.log.clock;
+        let has_skips = || clock.skips.summary(clock.age(now)).is_some();
+        if may_write && faults.has_news(&self.log.notes) && (longest.is_some() || has_skips()) {
+            let millis = |it: Duration| it.min(ShardTime::MAX_SPAN).as_millis() as u32;
             let skipped = clock.skips.summary(clock.age(now));
             faults.skipped =
                 skipped.map(|(ago, length)| (clock.time(now).minus_millis(millis(ago)), millis(length)));
