@@ -429,6 +429,13 @@ fn rsyslog_gets_each_kind_of_event_over_udp_in_the_operators_words() -> Result<(
     fs::write(&config, rules)?;
     let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
     let victim = lab.owner_of(flow.inside)?;
+    // In a cluster's first second nobody knows that, and `keel resend` could not vouch for a dead node's events.
+    wait::until("another node to know how long the owner has had its disk", || {
+        let text = fs::read_to_string(path(&lab, &format!("blocks/n{}/chronicle.json", (victim + 1) % 3)))?;
+        let chronicle: serde_json::Value = serde_json::from_str(&text)?;
+        ensure!(chronicle["disks"].get(format!("n{victim}")).is_some(), "{text}");
+        Ok(())
+    })?;
     report(&lab, victim, "Start", r"{nas}\nBLOCK", "Framed-IP-Address=100.64.0.1")?;
     lab.kill_and_wait(victim)?;
     let _collector = Running::start(&lab, &format!("rsyslogd -n -iNONE -f {config}"))?;
