@@ -25,6 +25,8 @@ pub(super) struct LogHost<L> {
     pub me: Registration,
     /// Set once the node is about to exit with its shards.
     pub is_finishing: Arc<AtomicBool>,
+    /// Set from then until its own events are safe.
+    pub needs_disks: Arc<AtomicBool>,
     pub layout: PhantomData<L>,
 }
 

@@ -28,6 +28,7 @@ mod walk;
 use std::marker::PhantomData;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -39,6 +40,7 @@ use keel_state::{Entry, Member, ShardId};
 use tokio::time::timeout;
 
 use self::log_copies::Copies;
+use self::log_end::NeedsDisks;
 use self::log_host::LogHost;
 pub use self::radius::rehearse as rehearse_radius;
 use crate::admin::{
@@ -49,7 +51,7 @@ use crate::block_log::{
     self, AccountLines, Count, Courier, Exchange, Files, FindReports, FlowRequest, Host, LocalDisk, Located,
     Marks, NO_LOG, ReadLines, Reports, Troubles, check_times,
 };
-use crate::config::Config;
+use crate::config::{Config, Credentials};
 use crate::process::calendar_ms;
 use crate::steering::Announcer;
 
@@ -58,6 +60,7 @@ const CALENDAR_PATIENCE: Duration = Duration::from_secs(2);
 
 struct Services<L> {
     host: LogHost<L>,
+    credentials: Credentials,
     reports: Reports,
     log: Option<Files>,
     log_disk: Option<LocalDisk>,
@@ -84,6 +87,7 @@ pub fn start_extension<L: Layout>(
             node: node.clone(),
             me: me.clone(),
             is_finishing: Arc::default(),
+            needs_disks: Arc::default(),
             layout: PhantomData,
         },
     );
@@ -124,6 +128,7 @@ pub fn start_extension<L: Layout>(
     let sessions = radius::Sessions::default();
     Ok(Arc::new(Services {
         host,
+        credentials: config.credentials(),
         reports,
         log,
         log_disk,
@@ -179,6 +184,9 @@ impl<L: Layout> Extension for Services<L> {
                 known.add(marks);
                 return Some(Envelope::reply::<Marks>(&Marks(known.list())));
             }
+            if let Some(NeedsDisks) = request.open() {
+                return Some(Envelope::reply::<NeedsDisks>(&self.host.needs_disks.load(Ordering::Relaxed)));
+            }
             if let Some(exchange) = request.open::<Exchange>() {
                 return Some(Envelope::reply::<Exchange>(
                     &self.with_log(|log| Ok(exchange.answer(log))).await?,
@@ -232,7 +240,9 @@ impl<L: Layout> Extension for Services<L> {
     }
 
     fn finish(&self) -> Answer<'_, ()> {
-        Box::pin(async { if self.log.is_some() { log_end::finish(&self.host).await } else { Some(()) } })
+        Box::pin(async {
+            if self.log.is_some() { log_end::finish(&self.host, &self.credentials).await } else { Some(()) }
+        })
     }
 
     fn access(&self, request: &Envelope) -> Access {

@@ -193,6 +193,17 @@ fn a_stop_puts_on_disk_all_that_a_dead_collector_is_owed() -> Result<()> {
 }
 
 #[test]
+fn nodes_that_have_finished_their_logs_stay_for_one_that_has_not() -> Result<()> {
+    let lab = logging_lab("198.18.0.0/32", &[])?;
+    UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
+    // The collector is dead, so the event waits in the only shard until it is next reported.
+    wait::sleep(Duration::from_secs(1))?;
+    let nodes = [0, 1, 2];
+    Daemon::signal_all(&nodes.map(|node| lab.cluster().node_daemon(node)), Signal::SIGTERM)?;
+    nodes.into_iter().try_for_each(|node| lab.expect_logged(node, "stopping\n"))
+}
+
+#[test]
 fn a_full_backlog_refuses_only_new_blocks_until_the_disks_are_back() -> Result<()> {
     // One address makes one shard, so four subscribers fill the backlog.
     let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;
